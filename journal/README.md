@@ -141,7 +141,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Where does a directory wait for its name?](limbo.md) | In a limbo inside its parent, and never where a watch or `getcwd` could see. |
 | [What becomes of a node that cannot follow?](ends-of-moved-directories.md) | It keeps its true name, and its watches are told by the replay. |
 | [What could overwrite another mount's confirmed bytes?](overwritten-by-another-mount.md) | SQLite's WAL mode, a late truncation and `RWF_APPEND`; none can now. **Partly replaced:** [the write token](write-token.md) now orders truncations. |
-| [How does SQLite's WAL mode cross machines?](sqlite-wal.md) | One mount at a time edits the index, and publishes it when another takes a lock. |
+| [How does SQLite's WAL mode cross machines?](sqlite-wal.md) | It does not. A design that shared the index could miss a commit at a kill, so a second mount is refused. |
 | [Can `syncfs` be made to save?](syncfs.md) | Yes, by posing as a disk, where a loop device can be had. |
 | [What if a daemon cannot inspect its callers, or hear of `syncfs`?](best-effort-mounts.md) | It does not mount for writing, unless it is told to. |
 | [Should large writes through a queue be refused?](what-a-queue-hides.md) | Only AIO appends that cannot be told apart. The rest would break Node. |

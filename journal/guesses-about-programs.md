@@ -28,7 +28,7 @@ These were read, and not shown on a mount.
 
 | Where | The guess | What a wrong one costs |
 | --- | --- | --- |
-| `programs/sqlite.rs` | A lock on just byte 128 of `NAME-shm` is SQLite's. [The name alone](bugs/unlock-leaves-stores-to-a-file-named-shm.md) no longer counts. | A mapping's stores are saved only [if another mount needs them](sqlite-wal.md). |
+| `programs/sqlite.rs` | A lock within bytes 120 to 128 of `NAME-shm` is SQLite's. [The name alone](bugs/unlock-leaves-stores-to-a-file-named-shm.md) no longer counts. | It excludes other mounts, and its end leaves a mapping's stores unsaved. |
 | The same | A lock that starts at byte 0x40000002 is SQLite's. | The end of that handle's shared locks leaves a mapping's stores unsaved. |
 | The same | A first read of 100 bytes is SQLite's. | A failed read gives `ENOLCK`, and the removal of `NAME.lock` commits the file. |
 | `programs/lmdb.rs` | A shared lock on only the first byte of a file with LMDB's magic number is LMDB's. | `EBUSY`. |

@@ -1,7 +1,23 @@
 # How does SQLite's WAL mode cross machines?
 
-**Decision.** Each mount has its own copy of the index, the `-shm` file. One mount at a time, the *editor*, may change it, and publishes its changes when another takes a lock.
-[The rules](../crates/fuse/README.md#sqlite-in-wal-mode) need no new message and no new key.
+**Decision.** It does not. One mount at a time may use such a database, as in release 0.2.0, and a connection on another fails with "locking protocol".
+The design below was built, and then [taken out again](#why-it-was-taken-out). Commit 65a689fc has its code, its model and its cases.
+
+In it, each mount has its own copy of the index, the `-shm` file. One mount at a time, the *editor*, may change it, and publishes its changes when another takes a lock.
+
+## Why it was taken out
+
+It had [a wrong answer](bugs/wal-second-connection-misses-a-commit-in-an-outage.md) that nobody could end. A commit returns even if its daemon dies between the log's sync and the unlock.
+A connection that shares its process's read lock makes no system call, so no daemon is asked, and it misses that commit until the dead mount has been dropped.
+
+| Option | What decided it |
+| --- | --- |
+| Publish before the log's `fsync` returns | SQLite stores the header only after that sync, so there is nothing to publish yet. |
+| Refuse a writer while another mount has a transaction open, and a reader beside another mount's writer | It would be sure, by reasoning. But it is a new protocol, in which one open cursor stops every other machine, and a rollback journal gives that already. |
+| Keep the editor, and refuse the second mount | A lone mount would keep its quick opens, 127 a second against 3.3. But the editor's entry is stored, and 0.2.0 takes it for a lock, so it needs level 3. Level 2 would need the old code beside it, and an heir of 0.2.0 would have to change over under open connections. It also gave up a promise, that the close of `-shm` and `-wal` is durable. |
+| **Go back to the rule of 0.2.0** | Chosen. Both releases then treat the file alike, on one volume and across an upgrade, and about 2,500 lines go. |
+
+The cost is [the gains below](#speed), and that tools which choose WAL mode by themselves still fail on a second mount. This is a refusal, and no fix.
 
 ## The problem
 
@@ -29,7 +45,7 @@ Only the last was built. The others were given up by reasoning, so they have no 
 | Never share the index, and zero the header at each change of mount | Each change would read the whole log. And a recovery forgets how much has been checkpointed, so writers that alternate would never start the log again. |
 | Treat the index as any mapped file, which each unlock commits | Any close commits whatever pages have come back, such as a header without its tables. Two mounts could each store to the first page, so a checkpoint could miss a new mark. The model shows that one. And a lone mount would pay at each query. |
 | Rebuild the tables in the daemon from the log's frames | It would repeat SQLite's hash tables in our code. |
-| **An editor, whose stores stay in its memory** | Chosen. |
+| **An editor, whose stores stay in its memory** | Built. |
 
 **Where the editor is named.** A key of its own would have needed a second lease for each lock, and a place in `diff`, `fsck` and compaction. As an entry among the locks it changes in the same transaction as they do, so no unlock can forget to say that the editor is ahead.
 It had only to outlast its writer, which took one line in compaction.
@@ -45,7 +61,7 @@ So a writer that meets another gets "busy" at once, as on a disk, and its mount 
 
 On one mount, in three alternating runs of `tarn-bench micro sqlite-alone` on 32 idle cores. [The benchmarks](figures-before-0.2.0.md#sqlite-in-wal-mode) have several mounts too.
 
-| Each second: median (range) | e47d27c6 | Now |
+| Each second: median (range) | e47d27c6 | With an editor |
 | --- | --- | --- |
 | Queries | 7,154 (6,264 to 7,242) | 11,200 (10,874 to 11,336) |
 | Opens, each with a query and a close | 3.3 (3.1 to 3.4) | 127 (122 to 133) |

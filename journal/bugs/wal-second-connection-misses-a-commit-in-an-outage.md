@@ -26,4 +26,6 @@ And a mount with a transaction open looks at the editor every 250 ms. If that is
 
 **Cost.** Such an outage now holds up the writer's own mount's other writers too. The look takes the lease on the index's locks, as a query does, so it can have a stalled editor suspended.
 
-**Tests.** `wal-second-connection-misses-a-commit-in-an-outage` and `wal-second-connection-misses-a-killed-daemons-commit`.
+**In the end** that remainder could not be mended, so [a second mount is refused again](../sqlite-wal.md#why-it-was-taken-out), and the fix above went with the code that needed it.
+
+**Tests.** `wal-database-refuses-a-second-mount`. The two cases that showed this bug need a connection on each of two mounts, and are in commit 65a689fc.

@@ -22,22 +22,6 @@ for line in sys.stdin:
 for connection in connections.values():
     connection.close()
 """
-# Preloaded, it stops a writer between a commit and its unlock, once the file that TRIGGER names exists.
-STOP_BEFORE_UNLOCK = r"""
-#include <fcntl.h>
-#include <signal.h>
-#include <stdarg.h>
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-int fcntl64(int file, int command, ...) {
-    va_list rest;
-    va_start(rest, command);
-    struct flock *lock = va_arg(rest, void *);
-    if (command == F_SETLK && lock->l_type == F_UNLCK && lock->l_start == 120 && !unlink(getenv("TRIGGER"))) raise(SIGSTOP);
-    return syscall(SYS_fcntl, file, command, lock);
-}
-"""
 
 
 class FailedError(Exception):
@@ -70,10 +54,6 @@ class Connection:
         """Returns the rows of the last."""
         self.send(*statements, number=number)
         return self.rows()
-
-    def await_start(self):
-        """Returns once its process is running. That has not opened the database yet."""
-        self.ask()
 
     def value(self, *statements, number=0):
         return self.ask(*statements, number=number)[0][0]

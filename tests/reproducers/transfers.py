@@ -1,4 +1,4 @@
-"""Programs on three mounts move money between the accounts of a SQLite database in WAL mode, and audit it, through seeded faults.
+"""Three mounts take turns, with two programs each, to move money between the accounts of a SQLite database in WAL mode, and audit it, through seeded faults.
 
 Each audit must balance, agree with the list of transfers, and have every transfer that was confirmed before it began.
 `SEEDS=1000-1010` tries other seeds.
@@ -8,7 +8,6 @@ import itertools
 import math
 import os
 import random
-import signal
 import threading
 import time
 
@@ -45,14 +44,14 @@ class Bank:
             with self.progress:
                 self.progress.notify_all()
 
-    def audit(self, connection, where, confirmed, number=0, may_miss=lambda: False):
+    def audit(self, connection, where, confirmed, number=0):
         serials = {client: rest for client, *rest in connection.ask("begin", SERIALS, number=number)}
         wrong = connection.value(WRONG_BALANCES, number=number)
         connection.ask("commit", number=number)
         self.expect(wrong == 0, f"{wrong} balances on {where} disagree with the transfers")
         self.expect(all(last == count for last, count in serials.values()), f"the transfers on {where} have gaps")
         lacking = [client for client, last in confirmed.items() if serials.get(client, [0])[0] < last]
-        self.expect(not lacking or may_miss(), f"{where} lacks confirmed transfers of the clients {lacking}")
+        self.expect(not lacking, f"{where} lacks confirmed transfers of the clients {lacking}")
 
     def transfer(self, connection, dice, mount, client):
         serial, amount = self.confirmed.get(client, 0) + 1, dice.randrange(1, 100)
@@ -65,34 +64,45 @@ class Bank:
             self.commits[mount] += 1
             self.progress.notify_all()
 
-    def serve(self, mount, place):
-        """One program after another. Those in a run defer their syncs, since its gate confirms nothing before it is durable."""
-        dice = random.Random(f"{self.seed} {mount} {place}")
-        while not self.is_over:
-            is_in_run = place == 1 and mount != "a"
-            prefix = [self.rig.binary, "run", "--defer-fsync", self.rig.home / mount, "--"] if is_in_run else []
-            syncs = "full" if self.may_lose_mounts else dice.choice(["off", "normal", "full"])
-            settings = (f"pragma synchronous = {syncs}", f"pragma wal_autocheckpoint = {dice.choice([20, 100, 1000])}",
-                        f"pragma cache_size = {dice.choice([2, 2000])}", f"pragma mmap_size = {dice.choice([0, 0, 1 << 30])}")
-            began, client = time.monotonic(), next(self.numbers)
-            connection = self.connections[mount, place] = Connection(self.path(mount), prefix=prefix, options="mode=rw")
-            try:
-                connection.ask(*settings)
-                for _ in range(dice.choice([3, 30, 300])):
-                    while mount not in self.at_work and not self.is_over:
-                        time.sleep(0.01)
-                    if not self.is_over:
-                        self.step(connection, dice, mount, client)
-                connection.close()
-            except FailedError as error:
-                print(f"{mount}: {error}", flush=True)
-                is_excused = self.has_met(mount, began) or connection.is_killed
-                is_excused |= self.has_met("full", began) and str(error).startswith(("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN"))
-                # A file's next fsync reports the writes that a killed daemon has lost.
-                is_excused |= self.has_restarted and str(error).startswith("SQLITE_IOERR_FSYNC")
-                self.expect(is_excused and not str(error).startswith(DAMAGE), f"a program on {mount} got {error}")
-                connection.kill()
-                time.sleep(0.1)
+    def take_turns(self):
+        dice = random.Random(f"{self.seed} turns")
+        for mount in itertools.cycle(MOUNTS):
+            if self.is_over:
+                return
+            if mount in self.at_work:
+                programs = [threading.Thread(target=self.serve, args=(mount, place, random.Random(dice.random())), daemon=True) for place in (0, 1)]
+                for program in programs:
+                    program.start()
+                for program in programs:
+                    program.join()
+
+    def serve(self, mount, place, dice):
+        """A program in a run defers its syncs, since its gate confirms nothing before that is durable."""
+        is_in_run = place == 1 and mount != "a"
+        prefix = [self.rig.binary, "run", "--defer-fsync", self.rig.home / mount, "--"] if is_in_run else []
+        syncs = "full" if self.may_lose_mounts else dice.choice(["off", "normal", "full"])
+        settings = (f"pragma synchronous = {syncs}", f"pragma wal_autocheckpoint = {dice.choice([20, 100, 1000])}",
+                    f"pragma cache_size = {dice.choice([2, 2000])}", f"pragma mmap_size = {dice.choice([0, 0, 1 << 30])}")
+        began, client = time.monotonic(), next(self.numbers)
+        connection = self.connections[mount, place] = Connection(self.path(mount), prefix=prefix, options="mode=rw")
+        try:
+            connection.ask(*settings)
+            steps = dice.choice([3, 10, 30])
+            # A mount that is about to meet a fault keeps its connections.
+            while not self.is_over and (steps > 0 or self.at_work == {mount}):
+                self.step(connection, dice, mount, client)
+                steps -= 1
+            connection.close()
+        except FailedError as error:
+            print(f"{mount}: {error}", flush=True)
+            is_excused = self.has_met(mount, began) or connection.is_killed
+            is_excused |= self.has_met("full", began) and str(error).startswith(("SQLITE_FULL", "SQLITE_IOERR", "SQLITE_CANTOPEN"))
+            # A file's next fsync reports the writes that a killed daemon has lost.
+            is_excused |= self.has_restarted and str(error).startswith("SQLITE_IOERR_FSYNC")
+            self.expect(is_excused and not str(error).startswith(DAMAGE), f"a program on {mount} got {error}")
+            connection.kill()
+            connection.process.wait()
+            time.sleep(0.1)
 
     def step(self, connection, dice, mount, client):
         match dice.choices(["transfer", "audit", "long audit", "checkpoint", "rollback"], [12, 4, 1, 1, 1])[0]:
@@ -101,10 +111,10 @@ class Bank:
             case "audit":
                 self.audit(connection, mount, dict(self.confirmed))
             case "long audit":
-                # The second connection shares the first one's lock where it can, and then asks the daemon for none. So a stall can hide a commit from it.
-                began, before = time.monotonic(), connection.ask("begin", SERIALS)
+                # The second connection shares the first one's lock where it can, and then asks the daemon for none.
+                before = connection.ask("begin", SERIALS)
                 time.sleep(dice.random() / 10)
-                self.audit(connection, mount, dict(self.confirmed), number=1, may_miss=lambda: self.has_met("stall", began))
+                self.audit(connection, mount, dict(self.confirmed), number=1)
                 self.expect(connection.ask(SERIALS) == before and connection.value(WRONG_BALANCES) == 0, f"a snapshot on {mount} has changed")
                 connection.ask("commit")
             case "checkpoint":
@@ -128,6 +138,7 @@ class Bank:
         """A fault lasts until every mount has made a transfer again."""
         self.faults_ended[fault] = math.inf
         yield
+        self.at_work = set(MOUNTS)
         self.await_commits(MOUNTS, 1)
         self.faults_ended[fault] = time.monotonic()
 
@@ -135,42 +146,34 @@ class Bank:
         self.connections[mount, 0].kill()
 
     def kill_mount(self, mount):
-        """It works alone first, so that it has commits of which the others' idle connections know nothing."""
-        self.at_work = {mount}
-        self.await_commits([mount], 12)
-        with self.excusing(mount), self.excusing("stall"):
-            doomed = [self.connections[mount, place] for place in (0, 1)]
+        with self.excusing(mount):
+            doomed, others = [self.connections[mount, place] for place in (0, 1)], set(MOUNTS) - {mount}
             self.rig.kill(mount)
-            self.at_work = set(MOUNTS)
-            self.await_commits([it for it in MOUNTS if it != mount], 1)
+            self.at_work = others
             for connection in doomed:
                 connection.kill()
+            self.await_commits(others, 1)
             mount_one(self.rig, mount)
 
-    def restart(self, _):
-        with self.excusing("c"), self.excusing("stall"):
-            doomed, self.has_restarted = [self.connections["c", place] for place in (0, 1)], True
-            os.kill(int((self.rig.home / "c.pid").read_text()), signal.SIGKILL)
-            self.await_commits(["a", "b"], 2)
-            for connection in doomed:
-                connection.kill()
-        self.rig.pids["c"] = int((self.rig.home / "c.pid").read_text())
+    def restart(self, mount):
+        with self.excusing(mount):
+            self.has_restarted = True
+            self.rig.restart(mount)
 
     def upgrade(self, mount):
         self.rig.tarn("upgrade", self.rig.home / mount, check=True)
         self.rig.pids[mount] = int((self.rig.home / f"{mount}.pid").read_text())
+        self.await_commits([mount], 4)
 
     def pause(self, mount):
-        with self.excusing("stall"):
-            self.rig.pause(mount)
-            time.sleep(self.dice.uniform(0.5, 4))
-            self.rig.resume(mount)
+        self.rig.pause(mount)
+        time.sleep(self.dice.uniform(0.5, 4))
+        self.rig.resume(mount)
 
     def cut(self, mount):
-        with self.excusing("stall"):
-            self.rig.cut(mount, store=self.dice.random() < 0.5)
-            time.sleep(self.dice.uniform(0.5, 4))
-            self.rig.heal(mount)
+        self.rig.cut(mount, store=self.dice.random() < 0.5)
+        time.sleep(self.dice.uniform(0.5, 4))
+        self.rig.heal(mount)
 
     def fill(self, mount):
         with self.excusing("full"):
@@ -196,20 +199,21 @@ class Bank:
 
     def run(self, faults):
         Connection(self.path("a"), *SCHEMA).close()
-        threads = [threading.Thread(target=self.serve, args=(mount, place), daemon=True) for mount in MOUNTS for place in (0, 1)]
-        for thread in threads:
-            thread.start()
+        turns = threading.Thread(target=self.take_turns, daemon=True)
+        turns.start()
         self.await_commits(MOUNTS, 3)
         for fault in self.dice.sample(faults, len(faults)):
-            mount = self.dice.choice(MOUNTS[:2] if fault == "kill_mount" else MOUNTS)
+            mount = self.dice.choice({"kill_mount": MOUNTS[:2], "restart": MOUNTS[2:]}.get(fault, MOUNTS))
             if not self.is_over:
                 print(f"{time.time():.2f} seed {self.seed}: {fault} {mount}, after {self.commits}", flush=True)
+                self.at_work = {mount}
+                self.await_commits([mount], 12)
                 getattr(self, fault)(mount)
+                self.at_work = set(MOUNTS)
                 self.await_commits(MOUNTS, 4)
         has_failed, self.is_over = self.is_over, True
         if not has_failed:
-            for thread in threads:
-                thread.join()
+            turns.join()
             self.is_over = False
             self.audit_afresh(f"cold-{self.seed}", self.confirmed)
 

@@ -121,7 +121,7 @@ without "silence counts only while the store answers" cut_off_while_mounts_are_j
 without "an fsync needs a read lease" a_sealed_mounts_fsync \
     coordination 's/self.transact(|_| Ok::<_, Unavailable>(())).await?;//'
 without "unlocking commits" unlocking_commits \
-    fs 's/CommitOnly => self.commits.commit_inode(ino).await,/CommitOnly => Ok(()),/'
+    fs 's/Commit => self.commits.commit_inode(ino).await,/Commit => Ok(()),/'
 without "an exclusive lock ends only once its work is stored" an_unlock_stores \
     fs 's/self.context.mount.store_changes().await?;//g'
 without "an fsync receives the changes of other mounts" random_plans \

@@ -88,12 +88,6 @@ pub enum Section {
     SecondTry = 79,
     /// The pages that a read may have pinned, by their inode.
     Suspects = 71,
-    /// The files that the index of a SQLite log belongs to, by its inode.
-    WalIndex = 80,
-    /// A page of such an index that its file lacks, by the inode and the offset.
-    WalPage = 81,
-    /// Such an index that was sound when its daemon was drained, by its inode.
-    SoundWalIndex = 82,
 }
 
 /// Which entry of a [`Section`] is meant.

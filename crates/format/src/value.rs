@@ -174,8 +174,3 @@ pub struct FileLock {
     /// The last byte.
     pub last: u64,
 }
-
-impl FileLock {
-    /// An entry for this byte, which no program can lock, names the mount that may change a SQLite index. It outlasts its writer.
-    pub const EDITOR_BYTE: u64 = u64::MAX - 1;
-}

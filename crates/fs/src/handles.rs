@@ -243,19 +243,6 @@ impl Handles {
         Ok(self.context.mount.check_life(open.life())?)
     }
 
-    /// Waits until the committed bytes of `ino` are durable, even in a run or where closes are deferred. Free if they are.
-    pub async fn await_durable(&self, ino: Ino) -> Result<()> {
-        match self.are_bytes_durable(ino) {
-            true => Ok(()),
-            false => Ok(self.context.mount.settle(ino).await?),
-        }
-    }
-
-    /// Whether they are already.
-    pub fn are_bytes_durable(&self, ino: Ino) -> bool {
-        self.context.mount.are_bytes_durable(ino)
-    }
-
     /// Waits for the last change to `ino`, as a close would.
     pub async fn settle_inode(&self, ino: Ino) -> Result<()> {
         self.unless_deferred(ino, async { Ok(self.context.mount.settle(ino).await?) }).await

@@ -91,7 +91,7 @@ pub use handle::Handle;
 pub use handles::{Handles, OpenMode};
 pub use handover::{BetweenCalls, WriteBack};
 pub use inode::Stat;
-pub use locks::{Editing, Editor, FileLocks, LockRequest, Sequel, StagedWrites};
+pub use locks::{FileLocks, LockRequest, StagedWrites};
 pub use lost_pages::Discards;
 pub use makings::{Making, Makings};
 pub use names::{Listed, Made, Names};

@@ -8,8 +8,6 @@
 //! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
 //! crash with that work unsaved, the next holder would find it half done.
 
-mod editing;
-mod editors;
 mod succession;
 mod table;
 
@@ -22,8 +20,6 @@ use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
 use tokio::time::timeout;
 
-pub use self::editing::{Editing, Editor};
-pub use self::editors::Sequel;
 pub(crate) use self::succession::Lockers;
 pub use self::table::LockRequest;
 use self::table::Locks;
@@ -54,8 +50,6 @@ struct Manners {
 pub enum StagedWrites {
     /// The next holder must see them.
     Commit,
-    /// The same, but nothing that the lock has guarded needs to be durable.
-    CommitOnly,
     /// They are known not to be the holder's work.
     Leave,
 }
@@ -169,18 +163,6 @@ impl FileLocks {
         self.held.lock().contains_key(&(ino, owner))
     }
 
-    /// Whether anybody here does.
-    pub fn holds_any(&self, ino: Ino) -> bool {
-        self.held.lock().range((ino, 0)..=(ino, u64::MAX)).next().is_some()
-    }
-
-    /// Whether anybody here has an exclusive `fcntl` lock on that `byte` of the file.
-    pub fn is_locked_exclusively(&self, ino: Ino, byte: u64) -> bool {
-        let held = self.held.lock();
-        let mut locks = held.range((ino, 0)..=(ino, u64::MAX)).flat_map(|(_, it)| &it.exclusive);
-        locks.any(|it| it.family == LockFamily::Range && (it.first..=it.last).contains(&byte))
-    }
-
     /// The files on which somebody here believes that they hold a lock which a lapse has ended. Whoever
     /// does must be kept from changing anything.
     pub fn lost(&self) -> BTreeSet<Ino> {
@@ -212,10 +194,10 @@ impl FileLocks {
         staged: StagedWrites,
     ) -> Result<()> {
         let committed = match staged {
-            StagedWrites::Commit | StagedWrites::CommitOnly => self.commits.commit_inode(ino).await,
+            StagedWrites::Commit => self.commits.commit_inode(ino).await,
             StagedWrites::Leave => Ok(()),
         };
-        if staged != StagedWrites::CommitOnly && self.ends_exclusive_lock(ino, request) {
+        if self.ends_exclusive_lock(ino, request) {
             self.context.mount.store_changes().await?;
             let losses = self.held.lock().get(&(ino, request.owner)).and_then(|it| it.losses);
             if losses != Some(self.context.open.losses.count(ino)) {

@@ -2,7 +2,6 @@
 
 mod given_up;
 mod waits;
-mod wal;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,7 +24,7 @@ use crate::open_files::lock_owners::{
     EVERYTHING, LockOwners, Owner, OwnerName, name_of, stretch_of,
 };
 use crate::open_files::{OpenFile, OpenFiles, Whose};
-use crate::programs::{Lmdb, Sqlite, Wal};
+use crate::programs::{Lmdb, Sqlite};
 use crate::write_calls::Proof;
 
 /// What a lock request wants done.
@@ -43,7 +42,6 @@ pub(crate) struct Locks {
     filesystem: Arc<Filesystem>,
     files: Arc<OpenFiles>,
     sqlite: Sqlite,
-    pub(crate) wal: Wal,
     lmdb: Lmdb,
     lock_owners: LockOwners,
     lock_waits: LockWaits,
@@ -57,7 +55,6 @@ impl Locks {
             filesystem: cache.filesystem.clone(),
             files: cache.files.clone(),
             sqlite: Sqlite::new(cache),
-            wal: Wal::new(cache),
             lmdb: Lmdb::new(cache),
             lock_owners: LockOwners::default(),
             lock_waits: LockWaits::default(),
@@ -77,15 +74,9 @@ impl Locks {
         // The descriptor may have been sent to the rewriter.
         file.looks_on_at.lock().take_if(|rewrite| !rewrite.is_foreign_to(thread));
         if let Locking::Unlock = locking {
-            let shows_commits = !self.wal.only_ends_reading(file.ino, request);
             self.unlock_without_deadline(&file, request, thread).await?;
-            if shows_commits {
-                self.cache.show_commits(file.ino, thread).await;
-            }
+            self.cache.show_commits(file.ino, thread).await;
             return Ok(());
-        }
-        if let Some(index) = self.wal.recognise(file.ino, request).await {
-            return self.lock_index((handle, &file), &index, request, locking, thread).await;
         }
         // Programs open a lock file with `O_TRUNC`. Left staged, that would count as lost writes after a fault.
         if self.filesystem.commits.has_only_emptied(handle) {
@@ -93,15 +84,13 @@ impl Locks {
             let _ = Box::pin(file.committing(proof, self.filesystem.commits.commit(handle))).await;
         }
         Sqlite::note_lock(&file, request);
+        let request = self.sqlite.confine_to_one_mount(file.ino, request);
         let may_be_joining = Lmdb::may_be_joining(request);
         if may_be_joining {
             Box::pin(self.lmdb.prepare_to_share(handle, file.ino, request)).await?;
         }
         let had_lock = self.filesystem.locks.holds_lock(file.ino, request.owner);
         self.lock((handle, &file), request, locking, thread).await?;
-        if request.exclusive && file.is_database() {
-            Box::pin(self.wal.note_database_lock(&file, request, thread)).await?;
-        }
         if may_be_joining && let Err(refusal) = Box::pin(self.lmdb.admit(handle, file.ino)).await {
             return Box::pin(self.unlock(&file, request, proof)).await.and(Err(refusal));
         }
@@ -152,7 +141,10 @@ impl Locks {
         ino: Ino,
         request: LockRequest,
     ) -> Result<Option<FileLock>> {
-        self.filesystem.locks.lasting_conflict(ino, request).await
+        self.filesystem
+            .locks
+            .lasting_conflict(ino, self.sqlite.confine_to_one_mount(ino, request))
+            .await
     }
 
     /// Waits for the releases of `ino`'s locks that have begun.
@@ -266,13 +258,12 @@ impl Locks {
                     // The conflicting lock may belong to a file that its program has already closed,
                     // and whose release is still under way.
                     Err(Errno(libc::EAGAIN))
-                        if self.files.wal_index(file.ino).is_none()
-                            && self
-                                .filesystem
-                                .locks
-                                .lasting_conflict(file.ino, request)
-                                .await?
-                                .is_none() =>
+                        if self
+                            .filesystem
+                            .locks
+                            .lasting_conflict(file.ino, request)
+                            .await?
+                            .is_none() =>
                     {
                         self.try_lock(file, request, proof).await
                     }
@@ -288,9 +279,7 @@ impl Locks {
             outcome?;
             // Unless the wait can be inspected, the close of a duplicate looks just like that of its own descriptor.
             let may_be_closed = || is_closed.as_ref().is_some_and(|it| it.load(Ordering::SeqCst));
-            // SQLite never closes an index that it is locking, and would pay for the look at each query.
             if request.family == LockFamily::Range
-                && self.files.wal_index(file.ino).is_none()
                 && has_lost_descriptor(thread, file.ino).await.unwrap_or_else(may_be_closed)
             {
                 // The kernel is about to fail the call, and will not ask us to undo it.
@@ -331,11 +320,7 @@ impl Locks {
         request: LockRequest,
         proof: Proof,
     ) -> Result<()> {
-        let staged = match self.files.wal_index(file.ino) {
-            Some(_) => StagedWrites::CommitOnly,
-            None => StagedWrites::Commit,
-        };
-        let attempt = self.filesystem.locks.try_lock_with(file.ino, request, staged);
+        let attempt = self.filesystem.locks.try_lock(file.ino, request);
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
         let looks_on = || self.only_looks_on(file, request, proof);
@@ -487,14 +472,7 @@ impl Locks {
             let unlock = self.filesystem.locks.unlock_with(file.ino, request, StagedWrites::Leave);
             return Some(handed_over.and(Box::pin(unlock).await?));
         }
-        if let Some(index) = self.files.wal_index(file.ino) {
-            return Some(handed_over.and(self.unlock_index(file, &index, request, proof).await?));
-        }
-        let staged = match self.wal.has_left_unchanged(file, request).await {
-            true => StagedWrites::CommitOnly,
-            false => StagedWrites::Commit,
-        };
-        let unlock = self.filesystem.locks.unlock_with(file.ino, request, staged);
+        let unlock = self.filesystem.locks.unlock(file.ino, request);
         Some(handed_over.and(file.committing(proof, unlock).await?))
     }
 
@@ -574,7 +552,15 @@ fn family_of((_, is_whole): OwnerName) -> LockFamily {
 
 fn unlocking(owner: u64, family: LockFamily, stretch: Range<u64>) -> LockRequest {
     let (first, last) = (stretch.start, stretch.end - 1);
-    LockRequest { owner, pid: 0, family, exclusive: false, first, last }
+    LockRequest {
+        owner,
+        pid: 0,
+        family,
+        exclusive: false,
+        excludes_other_mounts: false,
+        first,
+        last,
+    }
 }
 
 /// Whether `thread` is locking `ino` for its process through a descriptor that has been closed, if it can be

@@ -8,14 +8,13 @@ mod onlookers;
 mod openings;
 mod readers;
 mod succession;
-mod wal_index;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 use tarn_linux::sharded::{Sharded, sharded};
@@ -30,7 +29,6 @@ use self::inodes::OpenInode;
 use self::lock_owners::{Owner, OwnerName};
 use self::onlookers::SoleRewrite;
 pub(crate) use self::succession::FileRecord;
-pub(crate) use self::wal_index::{Relatives, WalIndex, lay_over};
 use crate::bypass::Bypass;
 use crate::twins::TwinRoom;
 use crate::write_calls::{Oversight, Proof, WriteCalls};
@@ -56,8 +54,6 @@ pub(crate) struct OpenFile {
     pub(crate) is_locked_as_database: AtomicBool,
     /// The SQLite database whose journal or log it was, by its name, when it was opened for writing.
     pub(crate) named_after: Option<Ino>,
-    /// If it is a database in WAL mode, the version that it had when its exclusive lock began.
-    pub(crate) wal_version: Mutex<Option<u64>>,
     pub(crate) access: Access,
     pub(crate) is_synchronous: bool,
     pub(crate) closing: Mutex<Closing>,
@@ -106,7 +102,6 @@ impl OpenFile {
             is_locked_as_database: false.into(),
             is_lmdb_lock_file: false.into(),
             named_after: None,
-            wal_version: Mutex::default(),
             access,
             is_synchronous: false,
             closing: Closing::Expected.into(),
@@ -152,8 +147,6 @@ pub(crate) struct OpenFiles {
     /// Those that have been removed, and whose locks an heir might still have to end.
     releasing: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     inodes: Sharded<Ino, OpenInode>,
-    /// Those of them that are the index of a SQLite log.
-    wal_indexes: RwLock<BTreeMap<Ino, Arc<WalIndex>>>,
     /// The threads whose CREATE has been made to start again, and that have not come to a file since.
     restarted: Sharded<Thread, ()>,
     is_stopping: AtomicBool,
@@ -172,7 +165,6 @@ impl OpenFiles {
             files,
             releasing: Mutex::default(),
             inodes: sharded(),
-            wal_indexes: RwLock::default(),
             restarted: sharded(),
             is_stopping,
             has_declined_polls,
@@ -241,17 +233,8 @@ impl OpenFiles {
         found.map(|(handle, file)| (*handle, file.clone()))
     }
 
-    pub(crate) fn handle_for_reading(&self, ino: Ino) -> Option<Handle> {
-        let files = self.files.lock();
-        files.iter().find(|(_, file)| file.ino == ino && file.access.reads).map(|(it, _)| *it)
-    }
-
     pub(crate) fn inodes(&self) -> BTreeSet<Ino> {
-        self.inodes_where(|_| true)
-    }
-
-    pub(crate) fn inodes_where(&self, is_wanted: impl Fn(&OpenFile) -> bool) -> BTreeSet<Ino> {
-        self.files.lock().values().filter(|file| is_wanted(file)).map(|file| file.ino).collect()
+        self.files.lock().values().map(|file| file.ino).collect()
     }
 
     /// The files that are open for reading, other than to be run.

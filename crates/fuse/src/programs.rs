@@ -8,4 +8,4 @@ mod lmdb;
 mod sqlite;
 
 pub(crate) use self::lmdb::Lmdb;
-pub(crate) use self::sqlite::{Sqlite, StillIndexes, Wal, is_named_after_database};
+pub(crate) use self::sqlite::{Sqlite, is_named_after_database};

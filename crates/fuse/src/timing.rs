@@ -97,19 +97,6 @@ pub(crate) const LATE_LOOK_PATIENCE: Duration = Duration::from_secs(2);
 /// Reaching the file may need the lock of a directory, whose holder may be waiting for the writer.
 pub(crate) const WATCH_PATIENCE: Duration = Duration::from_secs(2);
 
-// The index of a SQLite log.
-
-/// How long a free index is kept for the next in its queue. SQLite sleeps for up to 100 ms between its attempts.
-pub(crate) const EDITOR_DEFERENCE: Duration = Duration::from_millis(150);
-/// An editor that has changed nothing for this long makes way, if another mount has the database open.
-pub(crate) const EDITOR_IDLENESS: Duration = Duration::from_secs(1);
-/// How often a mount with a transaction open looks whether the editor has been lost.
-pub(crate) const EDITOR_LOOKOUT: Duration = Duration::from_millis(250);
-/// How long a lock waits for the editor. That outlasts the locks of a mount that has stalled.
-pub(crate) const EDITOR_PATIENCE: Duration = Timing::OPERATION_DEADLINE;
-/// The same for a checkpoint behind another mount's writer. It follows a commit, and may just as well be left to the next.
-pub(crate) const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(1);
-
 // Runs.
 
 /// How long a run rests before it tries again to commit what an outage has held up.

@@ -210,9 +210,7 @@ pub(crate) async fn chunks_in(
 
 /// A writer's locks last for as long as it is listed. One that was sealed may rely on them until its read lease ends, too.
 fn are_void(head: &Head, locks: &[FileLock]) -> bool {
-    let is_void =
-        |lock: &FileLock| head.member(lock.writer).is_none() && lock.first != FileLock::EDITOR_BYTE;
-    !head.stray_read_lease && locks.iter().all(is_void)
+    !head.stray_read_lease && locks.iter().all(|lock| head.member(lock.writer).is_none())
 }
 
 impl Compacted {

@@ -74,8 +74,6 @@ enum Measurement {
     SharedFile,
     /// SQLite in WAL mode on one mount: queries, short connections and commits, for 3 s each.
     SqliteAlone,
-    /// The same from two or three mounts at once.
-    SqliteShared,
     /// An echo by terminal and by TCP, with nothing pending and during an install; and a raw PUT.
     Gate,
     /// From a rename on one mount to its inotify event on another.
@@ -104,7 +102,6 @@ impl Measurement {
             Self::SharedLog => sharing::log(trial),
             Self::SharedFile => sharing::halves(trial),
             Self::SqliteAlone => sqlite::alone(trial),
-            Self::SqliteShared => sqlite::shared(trial),
             Self::Gate => echoing::gate(trial),
             Self::Events => watching::events(trial),
         }

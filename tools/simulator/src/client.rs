@@ -482,7 +482,15 @@ fn borrow((parent, name): &Name) -> (Ino, &[u8]) {
 
 fn whole_file(owner: u64) -> LockRequest {
     let family = LockFamily::Whole;
-    LockRequest { owner, pid: 1, family, exclusive: true, first: 0, last: u64::MAX }
+    LockRequest {
+        owner,
+        pid: 1,
+        family,
+        exclusive: true,
+        excludes_other_mounts: false,
+        first: 0,
+        last: u64::MAX,
+    }
 }
 
 /// `error` as a program is told of it, which is without its cause.

@@ -7,7 +7,6 @@ mod copies;
 mod deaths;
 mod dormancy;
 mod double_faults;
-mod editors;
 mod encryption;
 mod expulsions;
 mod failed_calls;

@@ -92,14 +92,6 @@ impl Mount {
         self.settle_parts(ino, &[Part::Attributes]).await
     }
 
-    /// Whether every change to the bytes of `file` that this mount has made or seen is durable. Its attributes may not be.
-    pub fn are_bytes_durable(&self, file: Ino) -> bool {
-        self.shared.with_state(|state| {
-            !state.lost.contains_key(&file)
-                && state.writer.as_ref().is_some_and(|it| !it.outbox.changes_bytes_of(file))
-        })
-    }
-
     async fn settle_parts(&self, ino: Ino, parts: &[Part<'_>]) -> Result<(), Unavailable> {
         self.pass(|state| {
             if state.lost.get(&ino).is_some_and(|loss| *loss > Loss::Lock) {

@@ -372,18 +372,6 @@ impl Outbox {
         changes.any(|(key, value)| waypoint((key, value)).is_some())
     }
 
-    /// Whether any change that is not yet durable is to the bytes of `file`.
-    pub(super) fn changes_bytes_of(&self, file: Ino) -> bool {
-        let closed = self.closed.iter().flat_map(|pending| &pending.loose.batch.changes);
-        self.open.changes.keys().chain(closed.map(|(key, _)| key)).any(|key| {
-            key.ino() == file
-                && matches!(
-                    key.part(),
-                    Some(Part::Extent(_) | Part::LaterExtent(..) | Part::Generation)
-                )
-        })
-    }
-
     /// Whether any of this writer's own changes is not yet durable.
     pub(super) fn has_own(&self) -> bool {
         !self.open.changes.is_empty() || self.sequence_through(0) + 1 < self.open_id.sequence

@@ -8,11 +8,6 @@ use super::Handles;
 use crate::Handle;
 
 impl Handles {
-    /// A number that rises whenever writes to `ino` are lost, and sometimes when another file's are.
-    pub fn count_losses(&self, ino: Ino) -> u64 {
-        self.context.open.losses.count(ino)
-    }
-
     /// Whether `ino` lacks writes that were accepted, no fsync has said so, and it is not being written afresh.
     pub fn lacks_writes(&self, ino: Ino) -> bool {
         let (context, file) = (&self.context, self.context.open.file(ino));

@@ -28,9 +28,10 @@ impl FileLocks {
     }
 
     async fn inherit_one(&self, ino: Ino, owner: u64, held_in: Option<Life>) -> Result<()> {
-        let (pid, exclusive, first, last) = Default::default();
+        let (pid, exclusive, excludes_other_mounts, first, last) = Default::default();
         let family = LockFamily::Range;
-        let request = LockRequest { owner, pid, family, exclusive, first, last };
+        let request =
+            LockRequest { owner, pid, family, exclusive, excludes_other_mounts, first, last };
         let find = |transaction: &mut Transaction<'_>| {
             if let Some(life) = held_in.filter(|life| transaction.has_lapsed_since(*life)) {
                 return Ok(Some((life, Vec::new())));

@@ -3,7 +3,6 @@
 use tarn_coordination::Transaction;
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part, WriterId};
 
-use super::editing::{Editing, Editor};
 use crate::Result;
 use crate::error::require;
 use crate::held_locks::Held;
@@ -20,6 +19,8 @@ pub struct LockRequest {
     pub family: LockFamily,
     /// Whether it excludes readers too. Unlocking ignores this.
     pub exclusive: bool,
+    /// Whether every lock of another mount on this file stands in its way, as if that were exclusive.
+    pub excludes_other_mounts: bool,
     /// The first byte.
     pub first: u64,
     /// The last byte.
@@ -32,8 +33,7 @@ pub(super) struct Locks {
     /// Those who have waited long, oldest first.
     queue: Vec<FileLock>,
     requested: FileLock,
-    /// See [`editors`](super::editors). It is exclusive if it is ahead, has its edition for a pid, and has no writer if it is lost.
-    editor: Option<FileLock>,
+    excludes_other_mounts: bool,
 }
 
 impl Locks {
@@ -44,27 +44,19 @@ impl Locks {
     ) -> Result<Self> {
         let mut all: Vec<FileLock> =
             transaction.get(&Key::new(ino, Part::Locks))?.unwrap_or_default();
-        let is_editor = |lock: &mut FileLock| {
-            lock.first == FileLock::EDITOR_BYTE && lock.family != LockFamily::Queued
-        };
-        let editor = all.extract_if(.., is_editor).last().map(|editor| {
-            match editor.writer != WriterId::default() && transaction.is_member(editor.writer) {
-                true => editor,
-                false => lost(editor),
-            }
-        });
         // Earlier builds also stored entries of no writer. A suspended mount's waiters cannot take their turns.
         all.retain(|lock| match lock.family {
             _ if lock.writer == WriterId::default() => false,
             LockFamily::Queued => transaction.is_live(lock.writer),
             _ => transaction.is_member(lock.writer),
         });
-        let LockRequest { owner, pid, family, exclusive, first, last } = request;
+        let LockRequest { owner, pid, family, exclusive, excludes_other_mounts, first, last } =
+            request;
         let (queue, held) = all.into_iter().partition(|lock| lock.family == LockFamily::Queued);
         Ok(Self {
             held,
             queue,
-            editor,
+            excludes_other_mounts,
             requested: FileLock {
                 writer: transaction.writer(),
                 owner,
@@ -78,15 +70,7 @@ impl Locks {
     }
 
     pub(super) fn store(&self, transaction: &mut Transaction<'_>, ino: Ino) {
-        let mut all = [&self.held[..], &self.queue].concat();
-        // Nobody would be left to end the edition of a mount that has no lock.
-        let ours = self.requested.writer;
-        all.extend(match self.editor {
-            Some(it) if it.writer == ours && self.held.iter().all(|lock| lock.writer != ours) => {
-                it.exclusive.then(|| lost(it))
-            }
-            editor => editor,
-        });
+        let all = [&self.held[..], &self.queue].concat();
         transaction.put(Key::new(ino, Part::Locks), &all);
     }
 
@@ -132,6 +116,11 @@ impl Locks {
     pub(super) fn conflict(&self) -> Option<FileLock> {
         let ours = &self.requested;
         let mut family = self.held.iter().filter(|lock| lock.family == ours.family);
+        if self.excludes_other_mounts
+            && let Some(foreign) = family.clone().find(|lock| lock.writer != ours.writer)
+        {
+            return Some(FileLock { exclusive: true, ..*foreign });
+        }
         family.find(|lock| clash(lock, ours)).copied()
     }
 
@@ -162,54 +151,8 @@ impl Locks {
         self.dequeue(&{ self.requested })
     }
 
-    /// The same as [`Self::dequeue`], unless `waiter` has left the queue and joined it again.
-    pub(super) fn dequeue_exactly(&mut self, waiter: &FileLock) -> bool {
-        self.queue.contains(waiter) && self.dequeue(waiter)
-    }
-
-    pub(super) fn editing(&self) -> Editing {
-        let is_ours = |lock: &FileLock| lock.writer == self.requested.writer;
-        let editor = match self.editor {
-            None => Editor::Nobody,
-            Some(it) if it.writer == WriterId::default() => Editor::Lost,
-            Some(it) if is_ours(&it) => Editor::This { is_ahead: it.exclusive },
-            Some(FileLock { writer, pid, exclusive, .. }) => {
-                Editor::Other { writer, edition: pid, is_ahead: exclusive }
-            }
-        };
-        let ranges = self.held.iter().filter(|lock| lock.family == LockFamily::Range);
-        let (own, others) = ranges.copied().partition(is_ours);
-        let queue = || self.queue.iter().filter(|it| it.first == FileLock::EDITOR_BYTE);
-        Editing {
-            editor,
-            own,
-            others,
-            next: queue().next().filter(|it| !is_ours(it)).copied(),
-            is_wanted: !queue().all(is_ours),
-            is_queued: queue().any(is_ours),
-        }
-    }
-
-    /// Makes this mount the editor. A new edition begins, unless it is the editor already and `is_ahead`.
-    pub(super) fn set_editor(&mut self, is_ahead: bool) {
-        let pid = match self.editor.filter(|it| it.writer == self.requested.writer) {
-            Some(earlier) => earlier.pid.wrapping_add((!is_ahead).into()),
-            None => self.requested.pid,
-        };
-        self.editor = Some(FileLock { exclusive: is_ahead, pid, ..self.requested });
-    }
-
-    pub(super) fn remove_editor(&mut self, is_lost: bool) {
-        self.editor = self.editor.filter(|_| is_lost).map(lost);
-    }
-
     pub(super) fn remove_requested(&mut self) {
         let cut = self.requested;
-        let ends_change =
-            |lock: &FileLock| lock.exclusive && same_holder(lock, &cut) && overlap(lock, &cut);
-        if let Some(editor) = self.editor.as_mut().filter(|it| it.writer == cut.writer) {
-            editor.exclusive |= self.held.iter().any(ends_change);
-        }
         let remains = |lock: FileLock| match same_holder(&lock, &cut) && overlap(&lock, &cut) {
             false => [Some(lock), None],
             true => [
@@ -236,10 +179,6 @@ impl Locks {
         });
         self.held.push(new);
     }
-}
-
-fn lost(editor: FileLock) -> FileLock {
-    FileLock { writer: WriterId::default(), ..editor }
 }
 
 fn same_owner(left: &FileLock, right: &FileLock) -> bool {
@@ -276,7 +215,12 @@ mod tests {
     #[test]
     fn a_free_lock_is_left_to_the_oldest_waiter_that_could_take_it() {
         let held = vec![lock(1, false)];
-        let mut locks = Locks { held, queue: Vec::new(), requested: lock(2, true), editor: None };
+        let mut locks = Locks {
+            held,
+            queue: Vec::new(),
+            requested: lock(2, true),
+            excludes_other_mounts: false,
+        };
         assert!(locks.enqueue() && !locks.enqueue());
         assert_eq!(owner_ahead(&mut locks, lock(3, false)), None, "it is held up itself");
         locks.enqueue();

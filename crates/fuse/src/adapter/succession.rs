@@ -105,7 +105,6 @@ impl Adapter {
         })?;
         self.cache.mirror.inherit_lives()?;
         self.cache.files.inherit()?;
-        self.locks.wal.inherit()?;
         self.reads.calls.inherit()?;
         self.namespace.sightings.inherit()?;
         self.namespace.second_tries.inherit()?;

@@ -72,6 +72,7 @@ pub(super) fn lock(&fuse_lk_in { owner, lk, lk_flags, .. }: &fuse_lk_in) -> Lock
         pid: lk.pid,
         family: if lk_flags & FUSE_LK_FLOCK != 0 { LockFamily::Whole } else { LockFamily::Range },
         exclusive: lk.type_ == libc::F_WRLCK as u32,
+        excludes_other_mounts: false,
         first: lk.start,
         last: lk.end,
     }

@@ -21,7 +21,6 @@ use super::request::{Op, Request};
 use super::table::{Effect, Gives};
 use crate::files::between_calls;
 use crate::kernel_cache::KernelCache;
-use crate::programs::StillIndexes;
 use crate::timing::{
     CHECKPOINT_HOLD_MAX, DRAIN_PATIENCE, DRAIN_REST, HOLD_MAX, LOOK_INTERVAL, QUIETING_MAX,
     READ_CALL_PATIENCE, SAVE_PATIENCE,
@@ -54,7 +53,7 @@ enum Passage {
 
 /// While this lasts no change is under way, no write is staged, and the mount answers nothing.
 /// Dropping it lets the daemon go on.
-pub struct Drained(Arc<Dispatcher>, StillIndexes);
+pub struct Drained(Arc<Dispatcher>);
 
 impl Holding {
     /// Calls `action`, unless changes are being held back.
@@ -163,12 +162,11 @@ impl Dispatcher {
 
     /// A change that is held has its kernel locks, which one that is under way may need. Only giving up ends that.
     async fn try_to_drain(self: &Arc<Self>, is_courteous: bool) -> Option<Drained> {
-        let indexes = self.adapter.locks.wal.hold_still().await?;
         let (cache, began) = (&self.adapter.cache, Instant::now());
         let unsaved = || cache.filesystem.succession.unsaved();
         *self.holding.held.lock() = Some(Held { passage: Passage::Saves, requests: Vec::new() });
         self.holding.is_on.store(true, SeqCst);
-        let drained = Drained(self.clone(), indexes);
+        let drained = Drained(self.clone());
 
         let is_quiet = || {
             !self.channel.has_changes_under_way()
@@ -202,7 +200,6 @@ impl Dispatcher {
             .await
             .ok()?
             .ok()?;
-        drained.1.bequeath()?;
         cache.filesystem.succession.bequeath();
         self.predecessor.record_this_daemon(true);
         (self.channel.shut() && !self.adapter.namespace.has_guard()).then_some(drained)
@@ -211,7 +208,7 @@ impl Dispatcher {
 
 impl Drop for Drained {
     fn drop(&mut self) {
-        let Self(dispatcher, _) = self;
+        let Self(dispatcher) = self;
         dispatcher.predecessor.record_this_daemon(false);
         dispatcher.channel.reopen();
         dispatcher.holding.is_on.store(false, SeqCst);

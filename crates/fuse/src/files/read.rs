@@ -30,7 +30,7 @@ use self::paged_files::PagedFiles;
 use self::room::RoomMaker;
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
-use crate::open_files::{OpenFiles, lay_over};
+use crate::open_files::OpenFiles;
 use crate::programs::Lmdb;
 use crate::timing::{SHRINKING_PATIENCE, SHRINKING_PATIENCE_MAX, WITHHOLDING_STEP};
 use crate::write_calls::Proof;
@@ -180,11 +180,7 @@ impl Reads {
         self.room.admit(ino, read.bytes()).await;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);
-        let index = self.files.wal_index(ino);
-        // An index is stored to only under locks, so a mount that has none need hold nobody up.
-        if index.is_none() {
-            self.filesystem.handles.mark_mapped(ino).await?;
-        }
+        self.filesystem.handles.mark_mapped(ino).await?;
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);
@@ -194,15 +190,7 @@ impl Reads {
                 calls.before_filling(read.bytes()).await;
             }
             let (mark, discards) = (self.nodes.mark(), self.filesystem.handles.discards(ino));
-            let Excerpt { bytes, version, .. } = self.excerpt(handle, read).await?;
-            if let Some(index) = index.as_ref().filter(|_| offset == 0)
-                && index.notes.lock().header_version != Some(version)
-            {
-                // A header must not be shown beside older tables than its own.
-                let rest = u64::from(length)..i64::MAX as u64;
-                Box::pin(self.notifier.drop_pages_at_once(ino.into(), rest)).await;
-                index.notes.lock().header_version = Some(version);
-            }
+            let Excerpt { bytes, .. } = self.excerpt(handle, read).await?;
             if self.nodes.may_be_dirty(ino)
                 && let Some(calls) = self.files.write_calls(ino)
                 && calls.withhold_from(read.bytes(), &mut has_awaited_call).await
@@ -245,8 +233,7 @@ impl Reads {
                     self.nodes.note_refilling(ino, read.bytes());
                     continue;
                 }
-                let twin = || self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
-                let twinned = index.is_none().then(twin).flatten();
+                let twinned = self.files.twins(ino, |twins| twins.note_read(offset, &bytes, size));
                 self.room.make_if_crowded();
                 twinned.transpose()?;
                 self.buffers.note_pages_read(ino);
@@ -411,12 +398,6 @@ impl Reads {
     /// move, they are committed first.
     pub(crate) async fn excerpt(&self, handle: Handle, read: Read) -> Result<Excerpt> {
         let attempt = || self.filesystem.reads.read(handle, read.offset, read.length);
-        if let Some(index) = self.files.wal_index_behind(handle) {
-            // These first, since they are forgotten once the file has them.
-            let pages = index.pages_in(read.bytes());
-            let excerpt = Box::pin(attempt()).await?;
-            return Ok(Excerpt { bytes: lay_over(&pages, read.offset, excerpt.bytes), ..excerpt });
-        }
         match attempt().await? {
             Excerpt { is_floating: true, .. } => {
                 // Boxed, or every read's future would be as large as a commit's.

@@ -8,7 +8,7 @@ use tarn_fs::{Author, Handle};
 use tarn_linux::threads::Thread;
 use tarn_mirror::Access;
 
-use super::{OpenFiles, Relatives, WalIndex};
+use super::OpenFiles;
 use crate::bypass::Bypass;
 use crate::pins::Pins;
 use crate::twins::Twins;
@@ -62,34 +62,9 @@ impl OpenFiles {
                 open.twins = Twins::new(self.twin_room.clone(), ino);
                 open.pins = None;
             }
-            if open.handles == 0 && self.wal_index(ino).is_some() {
-                self.wal_indexes.write().remove(&ino).inspect(|index| index.end());
-            }
             open.handles == 0
         });
         self.released.notify_one();
-    }
-
-    pub(crate) fn wal_index(&self, ino: Ino) -> Option<Arc<WalIndex>> {
-        self.wal_indexes.read().get(&ino).cloned()
-    }
-
-    pub(crate) fn wal_index_behind(&self, handle: Handle) -> Option<Arc<WalIndex>> {
-        let has_any = !self.wal_indexes.read().is_empty();
-        self.wal_index(has_any.then(|| self.get(handle))?.ok()?.ino)
-    }
-
-    pub(crate) fn wal_indexes(&self) -> Vec<Arc<WalIndex>> {
-        self.wal_indexes.read().values().cloned().collect()
-    }
-
-    /// Takes `ino` for an index, for as long as it is open.
-    pub(crate) fn begin_wal_index(&self, ino: Ino, relatives: Relatives) -> Option<Arc<WalIndex>> {
-        let _open = self.inodes.get(&ino)?;
-        let new = || Arc::new(WalIndex::new(ino, self.twin_room.estate.clone()));
-        let index = self.wal_indexes.write().entry(ino).or_insert_with(new).clone();
-        index.set_relatives(relatives);
-        Some(index)
     }
 
     /// Waits until a handle has been released since this last returned. Only one task may call it.

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
@@ -81,7 +80,6 @@ impl OpenFiles {
             unfinished_unlocks: _,
             // An heir starts them from the value that trusts least.
             has_read_start: _,
-            wal_version: _,
             readers: _,
             open_since: _,
             opened_after: _,
@@ -125,7 +123,6 @@ impl OpenFiles {
             files,
             releasing,
             has_declined_polls,
-            wal_indexes,
             // Only their twins outlast the calls under way.
             inodes: _,
             twin_room: _,
@@ -143,7 +140,6 @@ impl OpenFiles {
             files.into_iter().for_each(|(handle, file)| self.record(handle, &file));
         }
         self.inodes().into_iter().for_each(|ino| _ = self.twins(ino, |twins| twins.bequeath()));
-        wal_indexes.read().values().for_each(|index| index.bequeath());
         let with_pins = self.inodes().into_iter().filter(|ino| self.has_pins(*ino));
         with_pins.for_each(|ino| _ = self.pins(ino, |pins| pins.record()));
     }
@@ -208,17 +204,6 @@ impl OpenFiles {
         for (id @ Id(ino, _), suspects) in self.estate().take(Section::Suspects)? {
             if self.pins(Ino(ino), |pins| pins.inherit(suspects)).is_none() {
                 self.estate().remove(Section::Suspects, id);
-            }
-        }
-        for (id @ Id(ino, _), relatives) in self.estate().take(Section::WalIndex)? {
-            if self.begin_wal_index(Ino(ino), relatives).is_none() {
-                self.estate().remove(Section::WalIndex, id);
-            }
-        }
-        for (id @ Id(ino, start), page) in self.estate().take::<ByteVec>(Section::WalPage)? {
-            match self.wal_index(Ino(ino)) {
-                Some(index) => index.keep(start, &page),
-                None => self.estate().remove(Section::WalPage, id),
             }
         }
         for (id @ Id(_, handle), call) in self.estate().take(Section::SavedCall)? {

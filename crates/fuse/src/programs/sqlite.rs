@@ -1,11 +1,12 @@
-//! Hands SQLite databases over between mounts. [`Wal`] has what is particular to those in WAL mode.
+//! Hands SQLite databases over between mounts, and lets one mount at a time use one in WAL mode.
+//!
+//! The connections to such a database coordinate through a shared mapping of the file `NAME-shm`.
+//! Machines share no memory, so two of them would each confirm commits and overwrite the other's.
+//! The kernel never tells us of a mapping, but every connection holds a lock on one byte of that file
+//! for as long as it uses it. So its locks on such a file exclude all other mounts. SQLite retries for ten
+//! seconds, and then reports an error. Whoever next has the file alone rebuilds it from `NAME-wal`.
 
-mod bytes;
-mod edition;
-mod editor;
 mod names;
-mod succession;
-mod wal;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -16,17 +17,20 @@ use tarn_fs::{Cause, Errno, Error, Filesystem, Handle, Io, LockRequest, Result};
 use tarn_linux::dentry::Dentry;
 use tarn_mirror::Nodes;
 
-use self::bytes::{FIRST_SHARED_BYTE, RESERVED_BYTE};
 pub(crate) use self::names::is_named_after_database;
 use self::names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
-pub(crate) use self::succession::StillIndexes;
-pub(crate) use self::wal::Wal;
 use super::git::LOCK_FILE_SUFFIX;
 use crate::caller::{Caller, WRITE};
 use crate::kernel_cache::KernelCache;
 use crate::open_files::{FileRecord, OpenFile, OpenFiles};
 use crate::write_calls::Proof;
 
+/// A connection with a rollback journal locks this byte of the database from the start of a change to its end.
+const RESERVED_BYTE: u64 = 0x4000_0001;
+/// A connection with a rollback journal locks this byte of the database exclusively while it writes.
+const FIRST_SHARED_BYTE: u64 = 0x4000_0002;
+/// Connections lock only these bytes of their shared memory.
+const WAL_LOCK_BYTES: std::ops::RangeInclusive<u64> = 120..=128;
 /// A connection begins by reading this much of its database.
 const HEADER_BYTES: u32 = 100;
 /// A database is empty, or at least this long.
@@ -35,7 +39,7 @@ const PAGE_BYTES_MIN: u64 = 512;
 /// What SQLite takes for a failure of I/O, and not for damage.
 const HARMLESS_ERROR: Error = Errno(libc::ENOLCK);
 
-/// Knows a database's files, and commits them when its locks end.
+/// Treats the locks on a database's shared memory specially.
 pub(crate) struct Sqlite {
     cache: Arc<KernelCache>,
     filesystem: Arc<Filesystem>,
@@ -121,10 +125,21 @@ impl Sqlite {
         if would_mislead { HARMLESS_ERROR } else { Io(Cause::Unreachable) }
     }
 
-    /// Whether giving up the lock in `request` can leave the file's pages alone. SQLite does that at each query. But its
-    /// index is handed over by [`Wal`], and it changes a database only under an exclusive lock.
+    /// Makes `request` exclude all other mounts, if it is one of SQLite's locks on a database's shared memory.
+    pub(crate) fn confine_to_one_mount(&self, ino: Ino, request: LockRequest) -> LockRequest {
+        LockRequest { excludes_other_mounts: self.is_wal_lock(ino, request), ..request }
+    }
+
+    fn is_wal_lock(&self, ino: Ino, request: LockRequest) -> bool {
+        request.family == LockFamily::Range
+            && [request.first, request.last].iter().all(|byte| WAL_LOCK_BYTES.contains(byte))
+            && Self::is_shared_memory(&self.nodes, ino)
+    }
+
+    /// Whether giving up the lock in `request` can leave the file's pages alone. SQLite does that at each query. But no
+    /// other mount uses what is in its shared memory, and it changes a database only under an exclusive lock.
     pub(crate) fn needs_no_write_back(&self, file: &OpenFile, request: LockRequest) -> bool {
-        self.files.wal_index(file.ino).is_some()
+        self.is_wal_lock(file.ino, request)
             || file.is_locked_as_database.load(Ordering::Relaxed)
                 && !self.filesystem.locks.ends_exclusive_lock(file.ino, request)
     }

@@ -1,35 +1,25 @@
-"""While a program on one mount has a SQLite database open in WAL mode, the same program on another mount can use it too.
+"""While a connection on one mount has a SQLite database open in WAL mode, one on another is refused, and so can miss no commit.
 
-CONTROL=1 has both programs on one mount.
+That holds for a reader as for a writer, and for an idle connection as for a transaction. Once the first has closed, the second has all its commits.
 """
-import os
-import subprocess
-import time
-
-SESSION = """
-import sqlite3, sys
-try:
-    database = sqlite3.connect(sys.argv[1], isolation_level=None)
-    database.execute("pragma journal_mode = wal")
-    database.execute("create table if not exists sessions (number)")
-    database.execute("insert into sessions values (1)")
-    print(database.execute("select count(*) from sessions").fetchall()[0][0], flush=True)
-except sqlite3.Error as error:
-    print(error, flush=True)
-sys.stdin.read()
-"""
-
-
-def start(path):
-    return subprocess.Popen(["python3", "-c", SESSION, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+from connections import Connection, FailedError
 
 
 def run(rig):
     rig.start()
     a, b = rig.mount("a"), rig.mount("b")
-    first = start(a / "state.db")
-    assert first.stdout.readline() == "1\n"
-    began = time.monotonic()
-    second = start((a if os.environ.get("CONTROL") else b) / "state.db")
-    got = second.stdout.readline().strip()
-    rig.expect(got == "2", f"beside an idle connection, the second session got {got!r} after {time.monotonic() - began:.0f} s, and should count 2 rows")
+    first = Connection(a / "db", "pragma journal_mode = wal", "pragma synchronous = off", "create table t (x)", "insert into t values (1)")
+    others = {statement: Connection(b / "db", timeout=0) for statement in ("select * from t", "insert into t values (2)")}
+    for statement, other in others.items():
+        other.send(statement)
+    for statement, other in others.items():
+        try:
+            outcome = other.rows()
+        except FailedError as error:
+            outcome = error
+        rig.expect(str(outcome) == "SQLITE_PROTOCOL: locking protocol", f"on the second mount, `{statement}` gave {outcome}")
+        other.close()
+    first.ask("insert into t values (4)")
+    first.close()
+    rows = Connection(b / "db").ask("select x from t")
+    rig.expect(rows == [[1], [4]], f"the second mount then found {rows}")

@@ -14,8 +14,9 @@ def run(rig):
         for name in "db", "db-wal":
             (a / name).unlink()
         new = Connection(a / "db", *MAKE, "insert into t values (7)")
+        new.kill()
+        new.process.wait()
         reader = Connection(b / "db")
         reader.send("select x from t")
         reply = reader.replies.readline().strip()
         rig.expect(reply == '{"rows": [[7]]}', f"the other mount got {reply}")
-        new.close()

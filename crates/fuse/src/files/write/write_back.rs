@@ -21,10 +21,6 @@ impl Writes {
         offset: u64,
         pages: Bytes,
     ) -> Result<()> {
-        if let Some(index) = self.files.wal_index(file.ino) {
-            index.keep(offset, &pages);
-            return Ok(());
-        }
         let staging = file.bypass.write_backs.read().await;
         let pages = match Sqlite::is_shared_memory(&self.nodes, file.ino) {
             true => pages,

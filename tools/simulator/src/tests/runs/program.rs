@@ -76,7 +76,15 @@ async fn read(filesystem: &Filesystem, file: Ino) -> Result<Option<u64>> {
 
 fn lock_on(owner: u64, first: u64, last: u64) -> LockRequest {
     let family = LockFamily::Range;
-    LockRequest { owner, pid: 1, family, exclusive: true, first, last }
+    LockRequest {
+        owner,
+        pid: 1,
+        family,
+        exclusive: true,
+        excludes_other_mounts: false,
+        first,
+        last,
+    }
 }
 
 impl Program {
