@@ -13,7 +13,7 @@ Entries say what was true when they were written, and [the manual](../docs/archi
 | 4 | [The write token](write-token.md) | Why mounts take turns at a file, after merging their writes had bred bugs. |
 | 5 | [The second copy](second-copy.md) | How the others go on without a stalled mount, and not without its changes. |
 | 6 | [`tarn run`](run.md) | How the wait for the store moves from each close to a command's output. |
-| 7 | [Cached mounts](cached-mounts.md) | How the kernel keeps its answers after all, and what that gives up. |
+| 7 | [Withdrawing cached mounts](withdrawing-cached-mounts.md) | Why letting the kernel keep its answers failed a second time. |
 | 8 | [Marks of unsaved writes](marks-of-unsaved-writes.md) | How every mount learns of another's lost writes, at the second attempt. |
 | 9 | [Bugs found by simulation](bugs-found-by-simulation.md) | What the protocol got wrong, and how each fault showed. |
 | 10 | [Where the time goes](where-the-time-goes.md) | The main job, phase by phase, beside its limit. |
@@ -87,7 +87,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
 | [How does the daemon know who is in a run?](membership.md) | It decides once for each thread, and keeps a file open to tell when that has gone. |
-| [How is input held on a cached mount?](run-input.md) | Each relay reads, asks the daemon, and passes on. A pipe is copied, and not taken. |
+| [How is input held on a cached mount?](run-input.md) | Each relay reads, asks the daemon, and passes on. A pipe is copied, and not taken. **Replaced**: [that mount is gone](withdrawing-cached-mounts.md). |
 | [How does a later command join a run?](joining-a-run.md) | It has its own keeper, and borrows the first one's network and gate. |
 | [Can a run defer `fsync`?](deferred-fsync.md) | On request. A database inside then commits at about a disk's rate. |
 | [How quick is a run?](run-speed.md) | A round that takes 25 s by default takes 5.7 s, where the aim was 4. |
@@ -127,13 +127,14 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [May a mount read its own appends before they have a place?](floating-appends.md) | No: the read commits them. **Partly replaced:** [the write token](write-token.md) ended its merging. |
 | [Should the daemon check permissions?](who-checks-permissions.md) | No: it would halve the requests, but could not be as strict as the kernel. |
 | [Can the kernel cache the names of directories after all?](cached-names.md) | Yes, behind the request for their parent's attributes. |
-| [And attributes, all names, listings and pages?](cached-mounts.md) | As an option, behind attributes that live for a second. |
+| [And attributes, all names, listings and pages?](cached-mounts.md) | As an option, behind attributes that live for a second. **Replaced** by the next. |
+| [Should that option stay?](withdrawing-cached-mounts.md) | No. What was right in it was no quicker than the table. |
 | [Should a `chmod` ever wait for the store?](chmod-after-close.md) | Only the one with which a linker finishes a program. |
 | [How cheap can a request be?](followers.md) | About 8 µs, if it is answered on its caller's processor. |
 | [And in a cold round?](cheaper-requests.md) | Several times that, since its processor has just woken. Smaller frames helped, and eager followers did not. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies. **Replaced** by [followers](followers.md). |
-| [What if the kernel does not send a request that the daemon takes as a signal?](signals.md) | Its attributes get no life, or the record of lasting names stands in. |
+| [What if the kernel does not send a request that the daemon takes as a signal?](signals.md) | Its attributes get no life, or the record of lasting names stands in. **Replaced**: [it always sends them](withdrawing-cached-mounts.md). |
 | [When does `O_TRUNC` empty a file?](truncating-opens.md) | Only once the kernel has granted the open. |
 | [Where does the daemon guess about a program?](guesses-about-programs.md) | In eight places that can cost more than time. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |

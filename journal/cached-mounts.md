@@ -1,9 +1,11 @@
 # Can the kernel keep its answers after all?
 
+**This option has been [withdrawn](withdrawing-cached-mounts.md).**
+
 **The problem.** A plain mount's kernel [keeps nothing that it could repeat unasked](kernel-caching.md), so every component of every path costs a request. Tools that mostly read took 15 to 35 times a disk's time.
 [A table in shared memory](stat-table.md) helps only with `stat`, and only in programs that load its library.
 
-**The decision.** `tarn mount --cached` lets the kernel keep attributes for up to a second, and everything else behind them ([the design](../crates/mirror/README.md)). It is an option because one such life can outlast a stopped daemon, which only [a run's gate](run-input.md) can hide.
+**The decision.** `tarn mount --cached` lets the kernel keep attributes for up to a second, and everything else behind them. It is an option because one such life can outlast a stopped daemon, which only [a run's gate](run-input.md) can hide.
 
 | Question | Chosen | The alternative, and why not |
 | --- | --- | --- |

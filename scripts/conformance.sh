@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs other people's test suites on real mounts, having installed them. Needs root, or sudo.
 #
-#     scripts/conformance.sh [--cached] [SUITE...]
+#     scripts/conformance.sh [SUITE...]
 #
 # A suite is a file in scripts/conformance/. Each gets a new volume with two mounts, in $HERE and
 # $THERE, which `tarn fsck --data` must find sound afterwards. Logs go to target/conformance/.
@@ -10,11 +10,6 @@ cd "$(dirname "$0")/.."
 source scripts/require.sh
 source scripts/isolate.sh
 
-export CACHED=
-if [[ ${1:-} == --cached ]]; then
-    CACHED=$1
-    shift
-fi
 suites=("$@")
 ((${#suites[@]})) || suites=(pjdfstest fsx fio dbench stress-ng cpython)
 
@@ -52,7 +47,7 @@ run_suite() {
     tarn create $volume
     for mount in "$HERE" "$THERE"; do
         mkdir "$mount"
-        tarn mount $volume "$mount" --listen 127.0.0.1:0 --cache-size 0 --log-file log ${CACHED:+"$CACHED"}
+        tarn mount $volume "$mount" --listen 127.0.0.1:0 --cache-size 0 --log-file log
     done
     trap 'cat log' EXIT
     unshare --mount bash -euc 'confine "$@"' - bash -euo pipefail "$suite"
@@ -65,7 +60,7 @@ export -f confine run_suite
 mkdir -p target/conformance
 status=0
 for suite in "${suites[@]}"; do
-    log=target/conformance/$suite${CACHED#-}.log started=$SECONDS
+    log=target/conformance/$suite.log started=$SECONDS
     if isolate 30m bash -euo pipefail -c "run_suite $suite" >"$log" 2>&1; then
         echo "$suite passed in $((SECONDS - started)) s"
     else

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the tests that are too long for scripts/test.sh, which installs most of what they need.
 #
-#     scripts/test-long.sh [open] [upgrades] [cached] [large] [hostile] [model] [mirror] [simulation] [random] [stores] [policy] [container] [kubernetes] [boot] [releases] [conformance]
+#     scripts/test-long.sh [open] [upgrades] [large] [hostile] [model] [mirror] [simulation] [random] [stores] [policy] [container] [kubernetes] [boot] [releases] [conformance]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
@@ -9,7 +9,7 @@ source scripts/releases.sh
 source scripts/require.sh
 
 parts=("$@")
-((${#parts[@]})) || parts=(open upgrades cached large hostile model mirror simulation random stores policy container kubernetes boot releases conformance)
+((${#parts[@]})) || parts=(open upgrades large hostile model mirror simulation random stores policy container kubernetes boot releases conformance)
 tests=(cargo nextest run --locked --workspace --profile long)
 
 cargo build --locked --workspace --all-targets
@@ -25,12 +25,6 @@ for part in "${parts[@]}"; do
         cargo build --locked --release
         isolate 60m tests/reproducers/run --upgrades --only unlisted target/release/tarn \
             tests/reproducers/cases/{databases,git,locks,moved-directories,names,permissions,preload,watches}/*.py
-        ;;
-    cached) # The reproducers, the tests of `tarn` and the checker's short set, on cached mounts.
-        cargo build --locked --release -p tarn -p tarn-checker
-        isolate 60m tests/reproducers/run --cached --only unlisted target/release/tarn
-        TARN_TEST_CACHED=1 isolate 45m cargo nextest run --locked --workspace --profile cached
-        isolate 20m target/release/tarn-checker run --cached
         ;;
     large) # A file of 30 GB, a thousand crashes, fifty upgrades and kills, and the watchers that come from npm.
         isolate 90m "${tests[@]}" --run-ignored only --success-output final \
@@ -62,7 +56,6 @@ for part in "${parts[@]}"; do
         ;;
     conformance)
         scripts/conformance.sh
-        scripts/conformance.sh --cached
         ;;
     *)
         echo "There is no part called $part." >&2

@@ -24,7 +24,6 @@ lints() { CARGO_TARGET_DIR=target/lint scripts/lint.sh; }
 release_build() { step release-build tail cargo build --locked --release; }
 test_build() { step test-build tail cargo build --locked --workspace --all-targets; }
 waiting_reproducers() { step waiting-reproducers failed_cases reproducers waiting; }
-cached_checker() { step cached-checker broken_promises checker 10m --cached --evidence target/cached-checker runs; }
 
 rust_tests() {
     step tests failed_tests isolate 45m cargo nextest run --locked --workspace
@@ -54,10 +53,7 @@ if (($(nproc) >= 16)); then
     on_cores "${cores[*]:few}" rust_tests
     wait "$waiting"
     step busy-reproducers failed_cases reproducers busy
-    cached_checker &
-    cached=$!
     step checker broken_promises checker 15m
-    wait "$cached"
 else
     rust_tests
     waiting_reproducers
@@ -66,6 +62,5 @@ else
     for scenario in calm kills zombie pauses cuts store damage readers variety flags handovers imports blackouts batches logs stalls fast-log runs tables history upgrades replacements; do
         step "checker-$scenario" broken_promises checker 10m --mounts 4 "$scenario"
     done
-    cached_checker
 fi
 end_steps

@@ -1,6 +1,6 @@
 # A cached read of a shrunk log ends short
 
-**Found by** reading the code of cached mounts. **It is still open.**
+**Found by** reading the code of cached mounts.
 
 **How it shows.** A program reads a file through a cached mount's pages, another appends to it there, and another mount keeps cutting it back to 5,000 bytes. A `read` then waits for a second or two, and returns 4,096 bytes.
 The next one gives the rest. No run showed a wrong byte or a false end of file. The case showed it in 4 runs of 4, within 5 s.
@@ -24,4 +24,6 @@ The READ then fails with `EINTR`, and the kernel returns what it has copied from
 
 None of these was built. A fix must keep such an append from returning while a READ has its page.
 
-**Test.** `cached-read-of-a-shrunk-log-ends-short`, which is expected to fail.
+**Test.** `cached-read-of-a-shrunk-log-ends-short`, which was expected to fail.
+
+It ended when [the option was withdrawn](../withdrawing-cached-mounts.md), and its case went with that.

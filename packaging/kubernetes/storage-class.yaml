@@ -4,7 +4,6 @@ metadata: {name: tarn}
 provisioner: csi.tarn
 allowVolumeExpansion: true
 # Pods with `hostUsers: false` need `id-mapped` here, and nodes before Linux 6.18 need `best-effort`.
-# On Linux 6.18 or 7.3, add `cached` if the pods work in `tarn run`.
 mountOptions: [rejoin]
 parameters:
   # Each volume is made under this.

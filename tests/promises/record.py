@@ -108,9 +108,6 @@ class Run:
         for node in self.nodes if options.profile in KEEPERS else ():
             node.is_contained, node.is_rejoined = node.role == "reader" and options.profile == "keepers", not node.flags and (options.profile == "keepers" or node.number == 1)
         self.guest = Node(len(roles), "shared", [])  # mounted only for a scene, or as an outage ends
-        for node in [*self.nodes, self.guest]:
-            if not node.is_contained and (options.cached == "all" or options.cached == "some" and node.number % 2):
-                node.flags = [*node.flags, "--cached"]
         if options.encrypted:
             self.rig.env["TARN_KEY"] = os.urandom(32).hex()
         self.racers = [node for node in self.nodes if node.role == "shared"][:client.RACERS]

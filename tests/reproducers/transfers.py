@@ -219,8 +219,7 @@ class Bank:
 
 
 def mount_one(rig, name):
-    flags = {"b": ["--cached"] if rig.has_cached_mounts() else [], "c": ["--restart"]}
-    rig.mount(name, *flags.get(name, []))
+    rig.mount(name, *["--restart"] * (name == "c"))
 
 
 def check(rig, seeds, faults, *, may_lose_mounts):

@@ -66,8 +66,6 @@ pub struct Options {
     pub id_mapped: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub best_effort: bool,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub cached: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fork_of: Option<String>,
 }

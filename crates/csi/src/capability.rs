@@ -29,19 +29,16 @@ pub(crate) fn options(capability: &VolumeCapability) -> Result<Options, Status> 
             "rejoin" => options.rejoin = true,
             "id-mapped" => options.id_mapped = true,
             "best-effort" => options.best_effort = true,
-            "cached" => options.cached = true,
             "rw" | "nosuid" | "nodev" | "noatime" => {}
             _ => {
                 // The specification counts an option's value as a secret.
                 let name = flag.split('=').next().unwrap_or_default();
                 return Err(Status::invalid_argument(format!(
-                    "the mount option {name:?} is not one of ro, async-close, frugal, rejoin, id-mapped, best-effort and cached"
+                    "the mount option {name:?} is not one of ro, async-close, frugal, rejoin, id-mapped and best-effort"
                 )));
             }
         }
     }
-    // One class serves writers and readers, and only a mount for writing can be a cached one.
-    options.cached &= !options.read_only;
     Ok(options)
 }
 

@@ -82,8 +82,7 @@ pub enum Section {
     Commits = 48,
     /// What this mount has marked a file for, and a loss that it has yet to mark, by the inode.
     Marks = 55,
-    /// A name that the kernel of a cached mount may keep, by its directory's node id and a number.
-    LastingName = 63,
+    // 63 has been used.
     /// A thread whose call the kernel has started again, by its id.
     SecondTry = 79,
     /// The pages that a read may have pinned, by their inode.

@@ -447,11 +447,6 @@ impl OpenFiles {
         self.handles_of(ino).iter().any(|open| open.may_have_stored())
     }
 
-    /// Whether `ino` has staged writes, or a handle that could stage any.
-    pub(crate) fn may_be_written(&self, ino: Ino) -> bool {
-        self.handles_of(ino).iter().any(|open| open.is_writable()) || self.has_staged(ino)
-    }
-
     pub(crate) fn has_staged(&self, ino: Ino) -> bool {
         self.file(ino).is_some_and(|file| !file.staged.lock().is_empty())
     }

@@ -39,14 +39,6 @@ impl Outsiders {
         Ok(waited?)
     }
 
-    /// The same for the running call's change of `name` in `directory`, so that any outsider may be shown that.
-    pub async fn await_name(&self, (directory, name): (Ino, &[u8])) -> Result<()> {
-        match self.context.mount.learnt_from(&Key::new(directory, Part::Entry(name))).keys {
-            Some(mark) => self.await_mark_through_outage(mark).await,
-            None => Ok(()),
-        }
-    }
-
     /// The mark of the last close in a run, unless it is durable.
     pub fn last_close(&self) -> Option<Mark> {
         self.context.mount.deferred()
@@ -91,24 +83,14 @@ impl Outsiders {
     /// Notes that the running call is about to be let through `directory`.
     pub fn note_passage(&self, directory: Ino) {
         if matches!(Party::current(), Party::Outsider(_)) {
-            self.note_open_passage(directory);
+            self.passages.note(directory, self.context.host.now());
         }
-    }
-
-    /// Notes that the kernel is about to let any call through `directory`, for a moment.
-    pub fn note_open_passage(&self, directory: Ino) {
-        self.passages.note(directory, self.context.host.now());
-    }
-
-    /// Whether an outsider may have just been let through `directory`.
-    pub fn may_be_in(&self, directory: Ino) -> bool {
-        self.passages.may_be_in(directory, self.context.host.now())
     }
 
     /// Whether the caller is a member, `name` is withheld, and an outsider may have just been let through to it.
     pub fn may_meet_withheld(&self, directory: Ino, name: &[u8]) -> bool {
         Party::current().is_member()
-            && self.may_be_in(directory)
+            && self.passages.may_be_in(directory, self.context.host.now())
             && self
                 .context
                 .mount

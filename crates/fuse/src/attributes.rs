@@ -1,13 +1,11 @@
 //! Reading and setting attributes.
 
 mod emptying;
-mod thoroughfares;
 mod truncation;
 mod xattrs;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tarn_format::Kind;
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat, boxed};
@@ -16,13 +14,12 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
-use tarn_mirror::{Access, Life, Nodes, Receipt, Unconditional};
+use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
 
-use self::thoroughfares::Thoroughfares;
 pub(crate) use self::xattrs::Xattrs;
 use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
-use crate::namespace::{Entry, Found, Namespace};
+use crate::namespace::Namespace;
 use crate::open_files::{OpenFiles, has_no_descriptor};
 use crate::permissions::{Check, SET_GROUP, SET_USER, set_id};
 use crate::programs::ld;
@@ -37,7 +34,6 @@ pub(crate) struct InodeAttributes {
     namespace: Arc<Namespace>,
     replay: Arc<Replay>,
     files: Arc<OpenFiles>,
-    thoroughfares: Thoroughfares,
 }
 
 impl InodeAttributes {
@@ -55,7 +51,6 @@ impl InodeAttributes {
             namespace: namespace.clone(),
             replay: replay.clone(),
             files: cache.files.clone(),
-            thoroughfares: Thoroughfares::default(),
         }
     }
 
@@ -80,8 +75,7 @@ impl InodeAttributes {
         }
         // A GETATTR that names a handle comes from a read through the page cache, or from `lseek`.
         // If this handle makes no such reads it is `lseek`, which holds the file's lock.
-        let file = handle.and_then(|handle| self.files.get(handle).ok());
-        let access = file.inspect(|file| file.note_reader(thread)).map(|file| file.access);
+        let access = handle.and_then(|handle| self.files.get(handle).ok()).map(|file| file.access);
         let seeks = access.is_some_and(|access| access.is_direct || !access.reads);
         if seeks {
             self.nodes.accept(node, Receipt::Lock(node));
@@ -105,7 +99,6 @@ impl InodeAttributes {
             self.catch_up_with_names(thread, node, prelude.is_none()).await?;
         } else {
             self.files.end_opening(self.nodes.ino(node), thread);
-            self.cache.is_cached().then(|| self.nodes.note_asked(self.nodes.ino(node)));
         }
         let (mirror, ino) = (&self.cache.mirror, self.nodes.ino(node));
         let has_lock = seeks
@@ -144,45 +137,6 @@ impl InodeAttributes {
         Ok(stat)
     }
 
-    /// For how long the kernel may keep the answer to a GETATTR.
-    pub(crate) fn give_life(&self, caller: Caller, node: NodeId, stat: &Stat) -> Life {
-        // The opens of a FIFO send no other request.
-        if !self.cache.is_cached() || caller.is_own() || stat.attributes.kind == Kind::Fifo {
-            return Life::default();
-        }
-        let is_directory = stat.attributes.kind == Kind::Directory;
-        let is_fit = || {
-            !is_directory || self.namespace.is_settled(node, stat) && !self.replay.has_vacancy(node)
-        };
-        let life = self.cache.mirror.give_life(caller.thread, node, stat, is_fit);
-        if !life.0.is_zero() {
-            self.replay.note_kept_attributes(caller.thread, life.0);
-            is_directory.then(|| self.filesystem.outsiders.note_open_passage(stat.ino));
-        }
-        life
-    }
-
-    /// The same for the attributes in the answer to a LOOKUP. They have none unless that `is_prompt`, and waits for no store.
-    pub(crate) fn give_first_life(
-        &self,
-        caller: Caller,
-        Found(entry, name): &Found,
-        is_prompt: impl FnOnce() -> bool,
-    ) -> Duration {
-        let is_plain = |it: &&Entry| matches!(it.stat.attributes.kind, Kind::File | Kind::Symlink);
-        let Some(Entry { node, stat, .. }) = entry.as_ref().filter(is_plain) else {
-            return Duration::ZERO;
-        };
-        if name.0.is_zero() {
-            return Duration::ZERO;
-        }
-        let life = self.cache.mirror.give_first_life(caller.thread, *node, stat, is_prompt);
-        if !life.is_zero() {
-            self.replay.note_kept_attributes(caller.thread, life);
-        }
-        life
-    }
-
     /// Sees to it that a `stat` of `directory` shows what other mounts have done to its names.
     ///
     /// That recalls the leases of all who write there. So it is not done for the checks of permissions that
@@ -199,9 +153,6 @@ impl InodeAttributes {
         }
         let call = Box::pin(thread.waiting_call()).await;
         if thread.is_checking_permissions_in(call) {
-            if self.cache.is_cached() {
-                self.thoroughfares.note_check(&self.filesystem, ino);
-            }
             if let Some(call) = call.filter(|_| is_on_path) {
                 Box::pin(self.namespace.prepare_change(thread, call, directory)).await;
             }

@@ -10,12 +10,10 @@ use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
 use tarn_estate::Estate;
-use tarn_format::{Ino, Kind, Time};
+use tarn_format::{Ino, Time};
 use tarn_fs::{Filesystem, References, Result, Stat, Tenure};
-use tarn_host::Moment;
 use tarn_linux::dentry::NodeId;
 use tarn_linux::device::Errand;
-use tarn_linux::mount::MountOptions;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::{OwnCalls, Target, may_open_by_number};
 use tarn_linux::sentinel::REVOCATION_TIME;
@@ -57,15 +55,14 @@ impl Linux {
     pub(crate) fn nodes(
         notifier: &Notifier,
         keeps_name: fn(&[u8]) -> bool,
-        options: &MountOptions,
+        is_read_only: bool,
         estate: Estate,
     ) -> Arc<Nodes> {
         let settings = Settings {
             needs_names: !notifier.can_prune(),
             // A read-only mount must find the lock file beside an LMDB database.
-            keeps_last_names: options.read_only || !may_open_by_number(),
+            keeps_last_names: is_read_only || !may_open_by_number(),
             keeps_name,
-            is_cached: options.is_cached,
             estate,
         };
         let tick = duration(clock_getres(ClockId::MonotonicCoarse));
@@ -111,13 +108,6 @@ impl Linux {
         tokio::spawn(async move { notifier.drop_all_pages_at_once(nodes).await })
     }
 
-    async fn outlast_readers(&self, node: NodeId) {
-        let ino = self.nodes.ino(node);
-        if self.nodes.is_cached() && self.nodes.has_paged_reader(ino) {
-            self.files.outlast_readers(ino).await;
-        }
-    }
-
     async fn impose(&self, errand: Errand, Locking { node, caller, user }: Locking) {
         self.own_calls.impose_attributes(errand, self.target(node), caller, user).await;
     }
@@ -128,19 +118,12 @@ impl Driver for Linux {
         let Self { nodes, notifier, .. } = self;
         Box::pin(async move {
             match action {
-                Action::DropPages(node) => {
-                    notifier.drop_pages(node).await;
-                    self.outlast_readers(node).await
-                }
+                Action::DropPages(node) => notifier.drop_pages(node).await,
                 Action::DropPagesAtOnce(node, bytes) => {
-                    notifier.drop_pages_at_once(node, bytes).await;
-                    self.outlast_readers(node).await
+                    notifier.drop_pages_at_once(node, bytes).await
                 }
                 Action::RaiseSize(node, sizes) => notifier.raise_size(node, sizes).await,
                 Action::DropName(dentry) => notifier.drop_name(&dentry).await,
-                Action::ExpireNames(directory, names) => {
-                    notifier.expire_names(directory, names).await
-                }
                 Action::Prune(nodes) => notifier.prune(&nodes).await,
                 Action::Impose(it) if nodes.may_be_open(nodes.ino(it.node)) => {
                     self.impose(Errand::LockingOpenFile, it).await
@@ -175,10 +158,6 @@ impl Driver for Linux {
 
     fn void_replies(&self, node: NodeId) {
         self.notifier.void_replies(node);
-    }
-
-    fn invalidate(&self, node: NodeId) -> bool {
-        self.notifier.has_inode(node)
     }
 
     fn refresh(&self, node: NodeId, caller: Option<Thread>) -> BoxFuture<'_, Refresh> {
@@ -218,11 +197,6 @@ impl Driver for Linux {
         }
     }
 
-    async fn has_walked_path(&self, thread: Thread) -> bool {
-        // In this order, since a thread shows no stack until it has gone to sleep.
-        thread.waiting_call().await.is_some_and(|call| call.lists()) || thread.has_walked_path()
-    }
-
     async fn has_started_again(&self, thread: Thread) -> bool {
         self.second_tries.is_renaming_again(thread).await
     }
@@ -249,19 +223,6 @@ impl Driver for Linux {
 
     fn may_tell_outsider(&self, directory: Ino, name: &[u8]) -> bool {
         self.filesystem.outsiders.may_meet_withheld(directory, name)
-    }
-
-    fn lease_left_on(&self, stat: &Stat) -> Option<Duration> {
-        let Filesystem { inodes, handles, locks, rejoining, .. } = &*self.filesystem;
-        let has_loss = stat.attributes.kind == Kind::File
-            && (handles.lacks_writes(stat.ino)
-                || rejoining.has_rejoined() && locks.lost().contains(&stat.ino));
-        let Moment(end) = inodes.lease_on(stat).filter(|_| !has_loss)?;
-        end.checked_sub(self.filesystem.begin_waiting().moment().0)
-    }
-
-    fn has_lease_on_name(&self, directory: Ino, name: &[u8], ino: Option<Ino>) -> bool {
-        self.filesystem.inodes.has_lease_on_name(directory, name, ino)
     }
 
     fn tenure(&self) -> impl Future<Output = Result<Option<Tenure>>> + Send {
@@ -313,10 +274,6 @@ impl Observer for Proc {
 
     fn has_run(&self, thread: Thread) -> bool {
         thread.has_run()
-    }
-
-    fn is_blocked_elsewhere(&self, thread: Thread) -> bool {
-        thread.is_blocked_elsewhere()
     }
 
     fn is_gone(&self, thread: Thread) -> bool {

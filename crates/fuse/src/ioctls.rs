@@ -27,7 +27,6 @@ pub(crate) const AWAIT_FAILURE: u32 = opcode::none(GROUP, 0x18) as _;
 pub(crate) const NEST_RUN: u32 = opcode::write::<u64>(GROUP, 0x19) as _;
 pub(crate) const DEFER_SYNCS: u32 = opcode::none(GROUP, 0x1a) as _;
 pub(crate) const CATCH_UP: u32 = opcode::none(GROUP, 0x28) as _;
-pub(crate) const REFRESH: u32 = opcode::none(GROUP, 0x20) as _;
 
 /// The resource limit that carries a process's [`BatchTag`].
 ///
@@ -126,21 +125,6 @@ impl Run {
     /// Blocks until [`Self::barrier`] would fail.
     pub fn await_failure(&self) -> io::Error {
         self.wait(AWAIT_FAILURE).err().unwrap_or_else(|| io::ErrorKind::InvalidData.into())
-    }
-
-    /// Blocks until all that the kernel could answer by itself is as fresh as at the call. Only a daemon that is stopped, or
-    /// being replaced, takes long. It gives `false` on a mount whose kernel keeps no such answers.
-    pub fn refresh(&self) -> io::Result<bool> {
-        loop {
-            match self.wait(REFRESH) {
-                Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => return Ok(false),
-                // An heir cannot serve yet.
-                Err(error) if error.raw_os_error() == Some(libc::EIO) => {
-                    std::thread::sleep(OUTAGE_REST)
-                }
-                outcome => return outcome.map(|()| true),
-            }
-        }
     }
 
     /// Commits what members have left in files that they have closed, and passes the barrier. It fails if any of their

@@ -2,7 +2,6 @@
 
 mod dirty_pages;
 mod kept_files;
-mod lives;
 mod pinned_pages;
 mod revocation;
 
@@ -19,7 +18,6 @@ use tarn_mirror::{Access, Nodes, ReplyMark};
 use tokio::sync::{Notify, SetOnce};
 
 use self::kept_files::KeptFiles;
-use self::lives::Leases;
 use crate::driver::{KernelReferences, Linux, Mirror};
 use crate::lost_writes::LostWrites;
 use crate::membership::Membership;
@@ -41,8 +39,6 @@ pub(crate) struct KernelCache {
     pub(crate) own_calls: Arc<OwnCalls>,
     pub(crate) sentinel: Sentinel,
     pub(crate) kept_files: Arc<KeptFiles>,
-    /// Only a cached mount has this.
-    leases: Option<Arc<Leases>>,
     pin_finder: Arc<PinFinder>,
     /// Signalled whenever a file's pages are revoked.
     revocations: Notify,
@@ -77,10 +73,6 @@ impl KernelCache {
             lost_writes.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
-        let leases = nodes.is_cached().then(|| Arc::new(Leases::new(&mirror)));
-        if let Some(leases) = &leases {
-            filesystem.inodes.keep_replica(leases.clone());
-        }
         let (revocations, stopping, withdrawal) = Default::default();
         Self {
             kept_files: Arc::new(KeptFiles::new(&own_calls, &nodes, sentinel.guards_pages())),
@@ -94,7 +86,6 @@ impl KernelCache {
             notifier,
             own_calls,
             sentinel,
-            leases,
             pin_finder: Arc::default(),
             revocations,
             stopping,

@@ -12,11 +12,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tarn_estate::{Estate, Id, Section};
 use tarn_format::Ino;
 use tarn_fs::Filesystem;
 use tarn_linux::bequest::Deposit;
-use tarn_linux::dentry::NodeId;
 use tarn_linux::id_maps::Mappable;
 use tarn_linux::mappers::Mappers;
 use tarn_linux::mount::{Attachment, MountOptions, Place};
@@ -81,17 +79,11 @@ impl Mount {
     pub fn inherit(
         identity: (MountEntry, Option<Vec<u8>>),
         (device, deposit, vigil): (File, Deposit, Vigil),
-        estate: &Estate,
         options: MountOptions,
         scratch: Option<File>,
     ) -> io::Result<Self> {
         let shelf = Shelf::inherit(deposit.read()?.unwrap_or_default())?;
         let (attachment, sentinel) = Attachment::inherit(identity, &device, &options, deposit)?;
-        // As soon as this daemon joins the others, it can give up the leases on which their lives rest.
-        for Id(node, _) in estate.peek_ids(Section::Node).into_iter().filter(|_| options.is_cached)
-        {
-            attachment.notifier.void_replies(NodeId(node));
-        }
         let inherited = Some((Instant::now(), vigil));
         Ok(Self { device, attachment, sentinel, shelf, scratch, options, inherited })
     }
@@ -131,7 +123,7 @@ impl Mount {
         let Attachment { entry, notifier, .. } = &attachment;
         let devices = [device.as_fd(), notifier.device()].map(|it| it.as_raw_fd());
         let own_calls = Arc::new(OwnCalls::new(entry.clone(), devices, shelf));
-        let nodes = Linux::nodes(notifier, is_named_after_database, &options, estate);
+        let nodes = Linux::nodes(notifier, is_named_after_database, options.read_only, estate);
         let cache =
             KernelCache::new(filesystem, nodes, notifier.clone(), own_calls, sentinel, twin_room);
         cache.spare_clean_mappings().await;
@@ -200,12 +192,8 @@ impl Serving {
 
     /// Returns a function that makes the kernel forget every inode that is not in use.
     pub fn shedder(&self) -> impl Fn() -> BoxFuture<'static, Held> + use<> {
-        let Adapter { namespace, listings, .. } = &self.dispatcher.adapter;
-        let (namespace, listings) = (namespace.clone(), listings.clone());
-        move || {
-            listings.forget_kept();
-            namespace.clone().find_held().boxed()
-        }
+        let namespace = self.dispatcher.adapter.namespace.clone();
+        move || namespace.clone().find_held().boxed()
     }
 
     /// Does so whenever there are too many, and then calls `after`. It never ends.

@@ -1,7 +1,6 @@
 //! Making, moving, removing and listing names.
 
 mod listing;
-mod restarts;
 
 use std::sync::Arc;
 
@@ -14,9 +13,9 @@ use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 use tarn_mirror::{Nodes, Unlinking, Unsent};
 
-pub(crate) use self::listing::{Listings, OpenedDirectory};
+pub(crate) use self::listing::Listings;
 use crate::kernel_cache::KernelCache;
-use crate::namespace::{Changing, Entry, Namespace, RENAME_LOCK};
+use crate::namespace::{Entry, Namespace, RENAME_LOCK};
 use crate::permissions::Check;
 use crate::programs::git;
 
@@ -40,7 +39,7 @@ impl Names {
         dentry: Dentry,
         node: NewNode,
     ) -> Result<Entry> {
-        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
+        let _changing = self.namespace.changing(check.caller.thread, dentry.directory);
         let made = self
             .filesystem
             .names
@@ -50,12 +49,11 @@ impl Names {
         self.nodes.copy(node, |copy| copy.note_made_by(&unsent));
         let stat = self.filesystem.inodes.stat(made.ino).await.unwrap_or(made);
         self.nodes.tell_by(node, &unsent, &stat);
-        changing.succeed();
         Ok(Entry { node, stat, unsent: Some(unsent) })
     }
 
     pub(crate) async fn link(&self, check: &Check<'_>, ino: Ino, dentry: Dentry) -> Result<Entry> {
-        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
+        let _changing = self.namespace.changing(check.caller.thread, dentry.directory);
         let node = NodeId::from(ino);
         self.cache.end_write_call(ino).await;
         self.cache.write_back(ino).await?;
@@ -69,18 +67,17 @@ impl Names {
             .await?;
         self.nodes.introduce(&dentry, &stat, self.nodes.mark());
         self.nodes.tell_by(node, &unsent, &stat);
-        changing.succeed();
         Ok(Entry { node, stat, unsent: Some(unsent) })
     }
 
     pub(crate) async fn unlink(&self, check: &Check<'_>, dentry: Dentry) -> Result<()> {
-        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
+        let _changing = self.namespace.changing(check.caller.thread, dentry.directory);
         self.namespace.sightings.note_removal(check.caller.thread);
         let lock_file = git::own_lock_file(&self.cache, check.caller.thread, &dentry).await;
         let mut unlinking = self.begin_unlinking(&dentry).await;
         self.filesystem.names.unlink(check, self.nodes.ino(dentry.directory), &dentry.name).await?;
         self.note_unlinked(check.caller.thread, &mut unlinking);
-        self.store_change_of(lock_file).await.map(|()| changing.succeed())
+        self.store_change_of(lock_file).await
     }
 
     /// If the directory is a lock, `hand_over` commits the file that it guards, and returns that file.
@@ -90,7 +87,7 @@ impl Names {
         dentry: Dentry,
         hand_over: impl Future<Output = Result<Option<Ino>>>,
     ) -> Result<Option<Unsent>> {
-        let changing = self.namespace.changing(check.caller.thread, dentry.directory);
+        let _changing = self.namespace.changing(check.caller.thread, dentry.directory);
         let doomed = self.nodes.directory_found_at(&dentry);
         let guarded = Box::pin(hand_over).await?;
         self.filesystem
@@ -101,9 +98,7 @@ impl Names {
         self.nodes.note_removed(&dentry);
         // An earlier wait would store the lock without its removal.
         self.store_change_of(guarded).await?;
-        let unsent = self.cache.mirror.note_moves(check.caller.thread, &[(&dentry, None)]).await;
-        changing.succeed();
-        Ok(unsent)
+        Ok(self.cache.mirror.note_moves(check.caller.thread, &[(&dentry, None)]).await)
     }
 
     /// `locked` are the files that the kernel has surely found under those names.
@@ -117,11 +112,9 @@ impl Names {
     ) -> Result<Option<Unsent>> {
         let thread = check.caller.thread;
         self.namespace.sightings.note_removal(thread);
-        let changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
-        let moves = &[(from, to), (to, from)][..if mode == RenameMode::Exchange { 2 } else { 1 }];
+        let _changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
         let second_tries = &self.namespace.second_tries;
         let is_second_try = second_tries.take(thread);
-        let carried_into = self.end_lives_of(moves, is_second_try)?;
         let _moving =
             (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
@@ -185,12 +178,7 @@ impl Names {
         }
         self.store_change_of(lock_file).await?;
         let back = (mode == RenameMode::Exchange).then_some(from);
-        let unsent = self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await;
-        if self.may_meet_outsider(&carried_into) {
-            Box::pin(self.filesystem.outsiders.await_name(target)).await?;
-        }
-        changing.into_iter().for_each(Changing::succeed);
-        Ok(unsent)
+        Ok(self.cache.mirror.note_moves(thread, &[(from, Some(to)), (to, back)]).await)
     }
 
     /// Notes that the file at `dentry`, if there is one, is about to lose that name.

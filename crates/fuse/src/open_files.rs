@@ -6,7 +6,6 @@ mod inodes;
 pub(crate) mod lock_owners;
 mod onlookers;
 mod openings;
-mod readers;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,8 +41,6 @@ pub(crate) struct OpenFile {
     /// The handles to commit before the locks go that a close of this one has ended.
     pub(crate) left_open: Mutex<BTreeMap<Handle, Whose>>,
     pub(crate) holders: Mutex<Holders>,
-    /// Threads of the processes that are known to read through its pages.
-    pub(crate) readers: Mutex<Vec<Thread>>,
     /// Whether the file's start has been read through this handle.
     pub(crate) has_read_start: AtomicBool,
     /// Whether the first such read was of the length of a SQLite database's header, and the file of a database's size.
@@ -96,7 +93,6 @@ impl OpenFile {
             unfinished_unlocks: Mutex::default(),
             left_open: Mutex::default(),
             holders: holders.into(),
-            readers: Mutex::default(),
             has_read_start: false.into(),
             has_read_header: false.into(),
             is_locked_as_database: false.into(),

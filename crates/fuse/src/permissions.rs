@@ -16,7 +16,6 @@
 //! The kernel checks a call on a descriptor by the owner that it has cached. So a `chown` waits until
 //! every kernel that has the inode open has the new owner (`Mirror::impose_owner`).
 
-mod opening;
 mod right;
 pub(crate) mod set_id;
 
@@ -27,7 +26,6 @@ use tarn_fs::{
 use tarn_linux::dentry::NodeId;
 use tarn_mirror::{Nodes, Protection};
 
-pub(crate) use self::opening::require_opening;
 use self::right::Right;
 pub(crate) use self::right::{GROUP_EXECUTES, SET_GROUP, SET_USER, STICKY, protection};
 use self::set_id::bits_lost;

@@ -1,6 +1,5 @@
 //! Every rule that is about one particular program. Before adding one, look for a rule that holds for all.
 
-pub(crate) mod databases;
 pub(crate) mod git;
 pub(crate) mod gvisor;
 pub(crate) mod ld;

@@ -29,8 +29,6 @@ pub(crate) struct SecondTries {
 
 struct SecondTry {
     since: Instant,
-    /// A GETATTR has come since. Until then the kernel may only be repeating a lookup.
-    has_begun: bool,
     /// With the directory whose GETATTR is sure to come.
     wait: Option<(NodeId, JoinHandle<Result<()>>)>,
 }
@@ -75,19 +73,8 @@ impl SecondTries {
                 |_: &_, it: &mut SecondTry| since - it.since > 2 * Timing::OPERATION_DEADLINE;
             threads.extract_if(is_over).for_each(|(thread, it)| self.forget(thread, it));
         }
-        threads.entry(thread).or_insert(SecondTry { since, has_begun: false, wait: None }).since =
-            since;
+        threads.entry(thread).or_insert(SecondTry { since, wait: None }).since = since;
         self.record(thread);
-    }
-
-    /// Notes the GETATTR of a directory.
-    pub(crate) fn note_check(&self, thread: Thread) {
-        self.threads.lock().entry(thread).and_modify(|it| it.has_begun = true);
-    }
-
-    /// Whether `thread`'s call may have started again.
-    pub(crate) fn has_begun(&self, thread: Thread) -> bool {
-        self.threads.lock().get(&thread).is_some_and(|it| it.has_begun)
     }
 
     /// Whether `thread`, which waits for our reply, seems to be in the second try of a rename.
@@ -104,13 +91,6 @@ impl SecondTries {
     fn forget(&self, thread: Thread, second_try: SecondTry) {
         self.waits.fetch_sub(second_try.wait.is_some().into(), Relaxed);
         self.estate.remove(Section::SecondTry, u64::from(thread.0));
-    }
-
-    /// Whether a wait needs the kernel to ask about `directory`.
-    pub(crate) fn expect_check_of(&self, directory: NodeId) -> bool {
-        let is_there =
-            |it: &SecondTry| it.is_fresh() && it.wait.as_ref().is_some_and(|it| it.0 == directory);
-        self.waits.load(Relaxed) > 0 && self.threads.lock().values().any(is_there)
     }
 
     /// Call this for each GETATTR of a directory. If the wait fails, so does the call, as its rename would have.
@@ -147,7 +127,7 @@ impl SecondTries {
         }
         let wait = Some((directory, tokio::spawn(CallContext::current().run(wait))));
         self.waits.fetch_add(1, Relaxed);
-        let second_try = SecondTry { since: Instant::now(), has_begun: false, wait };
+        let second_try = SecondTry { since: Instant::now(), wait };
         self.threads.lock().insert(thread, second_try);
         notifier.void_replies(directory);
         Err(Errno(libc::ESTALE))

@@ -26,9 +26,6 @@ pub(crate) const LOST_LOCKS_PATIENCE: Duration = Duration::from_secs(10);
 
 // Names.
 
-/// How long a cached mount waits before it next asks for the names of a directory that it only passes through.
-pub(crate) const THOROUGHFARE_PAUSE_MIN: Duration = Duration::from_secs(1);
-pub(crate) const THOROUGHFARE_PAUSE_MAX: Duration = Duration::from_secs(32);
 /// A rename that has waited this long for another mount to save its file lets go of the kernel's locks.
 pub(crate) const WAIT_UNDER_LOCKS_MAX: Duration = Duration::from_millis(250);
 /// Two threads that change names this close together may soon keep each other waiting, and are taken to for so long.
@@ -61,10 +58,6 @@ pub(crate) const DETOUR_DELAY: Duration = Duration::from_millis(20);
 
 // Reads.
 
-/// How long an open waits for the bytes that would show its file to be no database.
-pub(crate) const HEADER_PATIENCE: Duration = Duration::from_millis(300);
-/// How long a change of size waits for a reader that is not being run.
-pub(crate) const READERS_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a READ first waits for the kernel to take a smaller size. Each wait is twice the last.
 pub(crate) const SHRINKING_PATIENCE: Duration = Duration::from_millis(2);
 pub(crate) const SHRINKING_PATIENCE_MAX: Duration = Duration::from_millis(600);

@@ -44,10 +44,7 @@ pub fn run(mut command: Command) -> io::Result<ExitStatus> {
             }
         } else if let Ok(signal) = Signal::try_from(signal) {
             // The child has not been reaped, so the id is still its own.
-            let command = nix::unistd::Pid::from_raw(child.as_raw_pid());
-            _ = witnesses
-                .recipient(command, signal, sender)
-                .map(|it| nix::sys::signal::kill(it, signal));
+            witnesses.pass_on(nix::unistd::Pid::from_raw(child.as_raw_pid()), signal, sender);
         }
     }
 }

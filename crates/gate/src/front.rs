@@ -8,7 +8,7 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::{self, *};
-use nix::sys::signal::{SigSet, kill};
+use nix::sys::signal::{SigSet, kill, killpg};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::wait::waitpid;
 use nix::unistd::{ForkResult, Pid, fork, getpid, getsid};
@@ -16,16 +16,15 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::process::{WaitOptions, wait};
 
-use crate::arrivals::{Arrival, Arrivals};
 use crate::group;
 use crate::inherited::{Inherited, Lent};
 use crate::joining::Place;
 use crate::launch::{Launch, Session};
-use crate::link::{Link, Order, Report};
+use crate::link::{Link, Report, Resume};
 use crate::plan::{Barrier, Failure, Plan};
 use crate::signals::Blocked;
 use crate::terminal::Terminal;
-use crate::witnesses::{Witnesses, whole_group};
+use crate::witnesses::Witnesses;
 use crate::{keeper, members};
 
 /// How long a run that has been told to end, and whose command has, still waits for its last barrier.
@@ -44,10 +43,8 @@ pub fn run(
     barrier: impl Barrier,
 ) -> Result<ExitStatus, Failure> {
     members::check_numbering()?;
-    // This admits the command's arguments, and all that its caller knew.
-    let holds_input = barrier.refresh()?;
     let (mut terminal, slave) = Terminal::open()?.unzip();
-    let inherited = Inherited::survey(&plan, terminal.as_ref(), holds_input)?;
+    let inherited = Inherited::survey(&plan, terminal.as_ref())?;
     // The keeper has several descriptors for each that is inherited, and two for each of the members' connections.
     let files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
@@ -84,7 +81,7 @@ pub fn run(
             });
             let screen = terminal.map(Terminal::into_channel);
             keeper::keep(
-                Launch { plan, holds_input, inherited, stand_ins, files, blocked, session, screen },
+                Launch { plan, inherited, stand_ins, files, blocked, session, screen },
                 place,
                 barrier,
                 keepers_link,
@@ -100,7 +97,6 @@ pub fn run(
         link,
         signals,
         witnesses,
-        arrivals: holds_input.then(Arrivals::default),
         terminal,
         inherited,
         lent,
@@ -140,8 +136,6 @@ struct Front {
     link: Link,
     signals: SignalFd,
     witnesses: Option<Witnesses>,
-    /// `None` if they need not wait.
-    arrivals: Option<Arrivals>,
     /// `None` also once it has hung up.
     terminal: Option<Terminal>,
     inherited: Inherited,
@@ -159,15 +153,9 @@ struct Front {
 impl Front {
     fn serve(&mut self) -> Result<ExitStatus, Failure> {
         loop {
-            // Signals and keys stay queued until there is a command to have them.
-            let has_started = !matches!(self.stage, Stage::Starting);
-            if has_started
-                && let Some(count @ 1..) = self.terminal.as_mut().map(Terminal::count_new_keys)
-            {
-                self.bring_in(Arrival::Keys(count));
-            }
             let mut awaited = vec![PollFd::new(&self.link, PollFlags::IN)];
-            if has_started {
+            // Signals and keys stay queued until there is a command to have them.
+            if !matches!(self.stage, Stage::Starting) {
                 awaited.push(PollFd::new(&self.signals, PollFlags::IN));
                 awaited.extend(self.terminal.iter().flat_map(Terminal::awaited));
             }
@@ -211,10 +199,6 @@ impl Front {
                 _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
             }
             Report::Stopped { signal } => self.stop(signal.try_into().unwrap_or(SIGSTOP)),
-            Report::Admitted => {
-                let admitted = self.arrivals.as_mut().map(|it| it.take_admitted(&self.link));
-                admitted.into_iter().flatten().for_each(|arrival| self.pass_on(arrival));
-            }
             Report::Ended => {
                 self.stage = Stage::Ended(Instant::now());
                 self.lent.close();
@@ -243,42 +227,16 @@ impl Front {
         if let (Some(witnesses), Stage::Running(command)) = (&self.witnesses, self.stage)
             && signal != SIGCHLD
         {
-            let recipient = witnesses.recipient(command, signal, details.ssi_pid as i32);
-            return recipient.into_iter().for_each(|it| self.bring_in(Arrival::Signal(it, signal)));
+            return witnesses.pass_on(command, signal, details.ssi_pid as i32);
         }
         match (signal, &self.terminal, self.stage) {
             // As the first process of a container, this one also inherits its orphans.
             (SIGCHLD, ..) => while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {},
             (SIGCONT, ..) => self.resume(),
             (SIGWINCH, Some(terminal), _) => terminal.copy_size(),
-            (SIGUSR1 | SIGUSR2 | SIGALRM, _, Stage::Running(command)) => {
-                self.bring_in(Arrival::Signal(command, signal))
-            }
+            (SIGUSR1 | SIGUSR2 | SIGALRM, _, Stage::Running(command)) => _ = kill(command, signal),
             // Nothing says whether it was sent to our whole group, as these usually are.
-            (_, _, Stage::Running(command)) => {
-                self.bring_in(Arrival::Signal(whole_group(command), signal))
-            }
-            _ => {}
-        }
-    }
-
-    /// Only the signals that ask for something are held, so that a run can be stopped or ended whatever its barrier does.
-    fn bring_in(&mut self, arrival: Arrival) {
-        match (&mut self.arrivals, arrival) {
-            (
-                Some(arrivals),
-                Arrival::Keys(_) | Arrival::Signal(_, SIGHUP | SIGUSR1 | SIGUSR2 | SIGALRM),
-            ) => arrivals.hold(arrival, &self.link),
-            _ => self.pass_on(arrival),
-        }
-    }
-
-    fn pass_on(&mut self, arrival: Arrival) {
-        match (arrival, &mut self.terminal, self.stage) {
-            (Arrival::Keys(count), Some(terminal), _) => terminal.admit_keys(count),
-            (Arrival::Signal(recipient, signal), _, Stage::Running(_)) => {
-                _ = kill(recipient, signal)
-            }
+            (_, _, Stage::Running(command)) => _ = killpg(command, signal),
             _ => {}
         }
     }
@@ -313,8 +271,7 @@ impl Front {
 
     fn resume(&mut self) {
         self.terminal.iter().for_each(Terminal::copy_size);
-        self.link.send(&Order::Resume {
-            in_foreground: self.terminal.as_mut().is_some_and(Terminal::take),
-        });
+        self.link
+            .send(&Resume { in_foreground: self.terminal.as_mut().is_some_and(Terminal::take) });
     }
 }

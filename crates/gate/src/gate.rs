@@ -24,8 +24,6 @@ pub struct Gate {
     held_bytes: Arc<AtomicUsize>,
     chore: Arc<OnceLock<Chore>>,
     is_shut: Arc<AtomicBool>,
-    /// Where input waits, if it must.
-    inlet: Option<Arc<Gate>>,
 }
 
 struct Chore {
@@ -38,7 +36,7 @@ impl Gate {
     pub fn new(mut barrier: impl FnMut() -> std::io::Result<()> + Send + 'static) -> Gate {
         let (waiting, mut arrivals) = mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>();
         let (held_bytes, chore, is_shut) = Default::default();
-        let gate = Gate { waiting, held_bytes, chore, is_shut, inlet: None };
+        let gate = Gate { waiting, held_bytes, chore, is_shut };
         let (chore, is_shut) = (gate.chore.clone(), gate.is_shut.clone());
         std::thread::spawn(move || {
             let mut actions = Vec::new();
@@ -52,22 +50,6 @@ impl Gate {
             }
         });
         gate
-    }
-
-    /// Has all that comes in wait for a call of `refresh`, which is made as a barrier's is.
-    pub fn holding_input(
-        self,
-        refresh: impl FnMut() -> std::io::Result<()> + Send + 'static,
-    ) -> Gate {
-        Gate { inlet: Some(Arc::new(Gate::new(refresh))), ..self }
-    }
-
-    /// Returns once whatever had come in before this was first polled may be shown to members.
-    pub(crate) async fn admit(&self) -> Result<(), Shut> {
-        match &self.inlet {
-            Some(inlet) => inlet.pass().await,
-            None => Ok(()),
-        }
     }
 
     /// Lets nothing pass that comes after this call.

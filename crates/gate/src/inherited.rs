@@ -8,9 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::fchown;
 use std::os::unix::net::UnixStream;
 
-use rustix::fs::{
-    AtFlags, FileType, OFlags, Statx, StatxFlags, fcntl_getfl, fcntl_setfl, makedev, statx,
-};
+use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, fcntl_getfl, makedev, statx};
 use rustix::net::SocketType;
 use rustix::net::sockopt::{socket_acceptconn, socket_type};
 
@@ -30,8 +28,6 @@ enum Treatment {
     /// Standard input that could also be written.
     ReopenToRead,
     Terminal,
-    /// A pipe that is read.
-    Input(FileId),
     Output(FileId),
     Socket(FileId),
 }
@@ -39,32 +35,13 @@ enum Treatment {
 pub(crate) struct Inherited(Vec<(RawFd, Treatment)>);
 
 impl Inherited {
-    pub(crate) fn survey(
-        plan: &Plan,
-        terminal: Option<&Terminal>,
-        holds_input: bool,
-    ) -> Result<Self, Failure> {
+    pub(crate) fn survey(plan: &Plan, terminal: Option<&Terminal>) -> Result<Self, Failure> {
         let mut treatments = Vec::new();
         for entry in fs::read_dir("/proc/self/fd")? {
             let Ok(number) = entry?.file_name().to_string_lossy().parse() else { continue };
             // Whatever this program has opened itself is closed on `exec`.
             if rustix::io::fcntl_getfd(borrow(number)).is_ok_and(|flags| flags.is_empty()) {
-                let usual = treatment(number, plan, terminal)?;
-                let is_held = holds_input && !plan.exempt_descriptors.contains(&number);
-                treatments.push((
-                    number,
-                    is_held.then(|| held_input(number, usual)).flatten().unwrap_or(usual),
-                ));
-            }
-        }
-        // With both ends it is a semaphore, as for `make -j`, from which programs outside take too.
-        let written = Vec::from_iter(treatments.iter().filter_map(|it| match it.1 {
-            Treatment::Output(file) => Some(file),
-            _ => None,
-        }));
-        for (number, treatment) in &mut treatments {
-            if matches!(treatment, Treatment::Input(file) if written.contains(file)) {
-                *treatment = self::treatment(*number, plan, terminal)?;
+                treatments.push((number, treatment(number, plan, terminal)?));
             }
         }
         // A socket that is read under any of its numbers stays a socket under all.
@@ -78,26 +55,15 @@ impl Inherited {
         owner: Option<u32>,
     ) -> io::Result<StandIns> {
         let (mut channels, mut stand_ins) = (Vec::new(), HashMap::<FileId, OwnedFd>::new());
-        let (mut numbered, mut inputs) = (Vec::new(), HashMap::<FileId, OwnedFd>::new());
+        let mut numbered = Vec::new();
         for &(number, treatment) in &self.0 {
             let stand_in = match treatment {
                 Treatment::AsItIs => continue,
                 Treatment::Terminal => terminal.expect("the survey has seen it").try_clone()?,
-                Treatment::ReopenToRead => reopen_to_read(number)?,
-                Treatment::Input(file) => {
-                    if let Entry::Vacant(vacancy) = inputs.entry(file) {
-                        let ((stand_in, inside), flags) =
-                            (io::pipe()?, fcntl_getfl(borrow(number))?);
-                        fcntl_setfl(&stand_in, flags & OFlags::NONBLOCK)?;
-                        let outside = borrow(number).try_clone_to_owned()?;
-                        channels.push(Channel {
-                            kind: Kind::Input(number),
-                            inside: inside.into(),
-                            outside,
-                        });
-                        vacancy.insert(stand_in.into());
-                    }
-                    inputs[&file].try_clone()?
+                Treatment::ReopenToRead => {
+                    let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
+                    let path = format!("/proc/self/fd/{number}");
+                    rustix::fs::open(path, flags, 0.into())?
                 }
                 Treatment::Output(file) | Treatment::Socket(file) => {
                     if let Entry::Vacant(vacancy) = stand_ins.entry(file) {
@@ -118,11 +84,7 @@ impl Inherited {
             numbered.push((number, stand_in));
         }
         // Only the owner can open one again, as `/dev/stdout`.
-        stand_ins
-            .values()
-            .chain(inputs.values())
-            .chain(terminal)
-            .try_for_each(|it| fchown(it, owner, None))?;
+        stand_ins.values().chain(terminal).try_for_each(|it| fchown(it, owner, None))?;
         Ok(StandIns { numbered, channels })
     }
 
@@ -201,7 +163,10 @@ fn treatment(
     if access == OFlags::RDONLY {
         return Ok(Treatment::AsItIs);
     }
-    let (file, stat) = identify(descriptor)?;
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let stat = statx(descriptor, "", flags, StatxFlags::TYPE | StatxFlags::INO)
+        .map_err(io::Error::from)?;
+    let file = (makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
     let is_mute = MUTE_DEVICES.contains(&(stat.stx_rdev_major, stat.stx_rdev_minor));
     let refuse = |kind: &str| Err(Failure::Unholdable(number, kind.to_owned()));
     let kind = FileType::from_raw_mode(stat.stx_mode.into());
@@ -235,26 +200,6 @@ fn treatment(
         },
         _ => refuse("not a file, a pipe or a socket"),
     }
-}
-
-/// The treatment of a pipe that the command could otherwise read for itself.
-fn held_input(number: RawFd, usual: Treatment) -> Option<Treatment> {
-    let (file, stat) = identify(borrow(number)).ok()?;
-    let is_pipe = FileType::from_raw_mode(stat.stx_mode.into()) == FileType::Fifo
-        && !fcntl_getfl(borrow(number)).ok()?.contains(OFlags::PATH);
-    (is_pipe && matches!(usual, Treatment::AsItIs | Treatment::ReopenToRead))
-        .then_some(Treatment::Input(file))
-}
-
-fn identify(descriptor: BorrowedFd<'_>) -> io::Result<(FileId, Statx)> {
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let stat = statx(descriptor, "", flags, StatxFlags::TYPE | StatxFlags::INO)?;
-    Ok(((makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino), stat))
-}
-
-fn reopen_to_read(number: RawFd) -> io::Result<OwnedFd> {
-    let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
-    Ok(rustix::fs::open(format!("/proc/self/fd/{number}"), flags, 0.into())?)
 }
 
 fn borrow(number: RawFd) -> BorrowedFd<'static> {

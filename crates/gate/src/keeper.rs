@@ -1,6 +1,5 @@
 //! The process that holds the gate. It is every member's ancestor, and lives as long as the last of them.
 
-use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +17,7 @@ use crate::gate::Gate;
 use crate::job::Job;
 use crate::joining::{Door, Guest, Guests, Place};
 use crate::launch::{self, Launch, Launched};
-use crate::link::{Link, Order, Report};
+use crate::link::{Link, Report, Resume};
 use crate::members;
 use crate::net::Network;
 use crate::parting::Detachable;
@@ -32,7 +31,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 enum Event {
     Child(Pid, WaitStatus),
-    Order(Order),
+    Resume(Resume),
     /// The command's status may be told, and all its output has left.
     Settled {
         status: i32,
@@ -44,7 +43,6 @@ enum Event {
     GuestArrived,
     FrontGone,
     Shut(io::Error),
-    SharedInput(RawFd),
 }
 
 pub(crate) fn keep(launch: Launch, place: Option<Place>, barrier: impl Barrier, link: Link) -> ! {
@@ -85,7 +83,7 @@ async fn serve(
 ) -> Result<(), Failure> {
     let (front, device, barrier) = (getppid(), launch.plan.gated_device, Detachable::new(barrier));
     let (events, mut arrivals) = unbounded_channel();
-    let gate = open_gate(barrier.clone(), guest.clone(), launch.holds_input, &events);
+    let gate = open_gate(barrier.clone(), guest.clone(), events.clone());
     let user = launch.plan.account.as_ref().map(|it| it.user.uid);
     let on_refusal = refusal_reporter(gate.clone(), link.clone());
     let Launched { command, session, relays, network } =
@@ -138,10 +136,9 @@ async fn serve(
                     None => _ = job.witness.take_if(|_| status.signaled()),
                 }
             }
-            Event::Order(Order::Resume { in_foreground }) => {
-                job.iter_mut().for_each(|job| job.resume(in_foreground))
+            Event::Resume(resume) => {
+                job.iter_mut().for_each(|job| job.resume(resume.in_foreground))
             }
-            Event::Order(Order::Admit) => _ = tokio::spawn(keeper.clone().report_admission()),
             Event::Settled { status } => {
                 settled = Some(status);
                 reporter.spawn(keeper.clone().report_delivery());
@@ -152,7 +149,6 @@ async fn serve(
             Event::FrontGone if is_told => {}
             Event::FrontGone => return keeper.fail(Failure::Abandoned),
             Event::Shut(error) => return keeper.fail(Failure::Shut(error.to_string())),
-            Event::SharedInput(number) => return keeper.fail(Failure::SharedInput(number)),
         }
         // If nobody is left behind, the run's ports are free by the time that the caller has its status.
         if let Some(status) = settled.take_if(|_| is_drained || is_flushed && keeper.has_members())
@@ -186,27 +182,15 @@ async fn serve(
 fn open_gate(
     barrier: Arc<dyn Barrier>,
     guest: Option<Arc<Guest>>,
-    holds_input: bool,
-    events: &UnboundedSender<Event>,
-) -> Gate {
-    let (for_output, for_input) = (barrier.clone(), barrier);
-    let pass = move || guest.as_ref().map_or_else(|| for_output.pass(), |guest| guest.pass());
-    let gate = Gate::new(reporting_failure(pass, events.clone()));
-    let refresh = reporting_failure(move || for_input.refresh().map(drop), events.clone());
-    if holds_input { gate.holding_input(refresh) } else { gate }
-}
-
-fn reporting_failure(
-    call: impl Fn() -> io::Result<()>,
     events: UnboundedSender<Event>,
-) -> impl Fn() -> io::Result<()> {
-    move || {
-        call().map_err(|error| {
+) -> Gate {
+    Gate::new(move || {
+        guest.as_ref().map_or_else(|| barrier.pass(), |guest| guest.pass()).map_err(|error| {
             let kind = error.kind();
             _ = events.send(Event::Shut(error));
             kind.into()
         })
-    }
+    })
 }
 
 /// The path is a member's word, so it passes the gate too.
@@ -240,14 +224,10 @@ impl Keeper {
     fn listen(self: &Arc<Self>) {
         let keeper = self.clone();
         thread::spawn(move || {
-            while let Some(order) = keeper.link.receive() {
-                keeper.tell(Event::Order(order));
+            while let Some(resume) = keeper.link.receive() {
+                keeper.tell(Event::Resume(resume));
             }
             keeper.tell(Event::FrontGone);
-        });
-        let keeper = self.clone();
-        tokio::spawn(async move {
-            keeper.tell(Event::SharedInput(keeper.relays.await_sharing().await))
         });
         if let Some(guest) = self.guest.clone() {
             let keeper = self.clone();
@@ -281,12 +261,6 @@ impl Keeper {
     async fn report_stop(self: Arc<Self>, signal: i32) {
         if tokio::join!(self.gate.pass(), self.relays.flush_terminal()).0.is_ok() {
             self.link.send(&Report::Stopped { signal });
-        }
-    }
-
-    async fn report_admission(self: Arc<Self>) {
-        if self.gate.admit().await.is_ok() {
-            self.link.send(&Report::Admitted);
         }
     }
 

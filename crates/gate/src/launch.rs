@@ -35,7 +35,6 @@ pub(crate) struct Session {
 
 pub(crate) struct Launch {
     pub(crate) plan: Plan,
-    pub(crate) holds_input: bool,
     pub(crate) inherited: Inherited,
     pub(crate) stand_ins: StandIns,
     /// The caller's limit on descriptors.
@@ -80,7 +79,7 @@ impl Launch {
         guest: Option<&Guest>,
         on_refusal: Box<dyn Fn(&Path) + Send + Sync>,
     ) -> Result<Launched, Failure> {
-        let Self { plan, inherited, stand_ins, files, blocked, session, screen, .. } = self;
+        let Self { plan, inherited, stand_ins, files, blocked, session, screen } = self;
         let Plan { mut command, account, exempt_sockets, .. } = plan;
         let user = account.as_ref().map(|account| account.user);
         members::become_keeper()?;

@@ -3,10 +3,8 @@
 //! The `front` is the process that the caller started. It forks the `keeper`, which starts the command
 //! (`launch`) with stand-ins for its `terminal` and its `inherited` descriptors, in a network of its own
 //! (`net`). Each `relay` reads what would leave, waits at the `gate`, and only then writes it.
-//! If members' answers could be stale, what comes in is likewise read, admitted, and only then passed on.
 //! This crate knows nothing of what a barrier waits for. journal/run.md has the alternatives.
 
-mod arrivals;
 pub mod foreground;
 mod front;
 mod gate;

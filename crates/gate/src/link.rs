@@ -31,7 +31,6 @@ pub(crate) enum Report {
     Stopped {
         signal: i32,
     },
-    Admitted,
     /// This has not passed the gate, so the front keeps it to itself.
     Ended,
     /// A barrier has just passed, and the status waits only for peers that are reading.
@@ -43,13 +42,10 @@ pub(crate) enum Report {
     },
 }
 
-/// From the front.
+/// From the front: continue the command, in the foreground of its terminal or not.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Order {
-    /// Continue the command, in the foreground of its terminal or not.
-    Resume { in_foreground: bool },
-    /// Say when the keys and signals that have come by now may enter.
-    Admit,
+pub(crate) struct Resume {
+    pub(crate) in_foreground: bool,
 }
 
 pub(crate) struct Link(OwnedFd);

@@ -27,10 +27,6 @@ impl<B: Barrier> Detachable<B> {
         Arc::new(Self { barrier, is_detached: false.into() })
     }
 
-    fn unless_detached(&self, error: io::Error) -> io::Result<()> {
-        if self.is_detached.load(SeqCst) { Ok(()) } else { Err(error) }
-    }
-
     /// Awaits the barrier's failure on a thread.
     pub(crate) fn watch(
         self: Arc<Self>,
@@ -67,15 +63,13 @@ impl<B: Barrier> Detachable<B> {
 
 impl<B: Barrier> Barrier for Detachable<B> {
     fn pass(&self) -> io::Result<()> {
-        self.barrier.pass().or_else(|error| self.unless_detached(error))
+        let unless_detached =
+            |error| if self.is_detached.load(SeqCst) { Ok(()) } else { Err(error) };
+        self.barrier.pass().or_else(unless_detached)
     }
 
     fn note_keeper(&self) {
         self.barrier.note_keeper();
-    }
-
-    fn refresh(&self) -> io::Result<bool> {
-        self.barrier.refresh().or_else(|error| self.unless_detached(error).map(|()| true))
     }
 
     fn settle(&self) -> io::Result<()> {

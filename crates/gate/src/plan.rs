@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::user::User;
 
-/// What a run's output and input wait for. Each call may block, and every failure is final.
+/// What a run's output waits for. Each call may block, and every failure is final.
 pub trait Barrier: Send + Sync + 'static {
     /// Returns once all that members have done or seen so far may be told.
     fn pass(&self) -> io::Result<()>;
@@ -20,8 +20,6 @@ pub trait Barrier: Send + Sync + 'static {
     fn await_failure(&self) -> io::Error;
     /// Is called in the keeper, before that has any descendant.
     fn note_keeper(&self);
-    /// Returns once members can be told nothing that was out of date at the call. It gives `false`, and always will, if they never can.
-    fn refresh(&self) -> io::Result<bool>;
 }
 
 /// A user, with all its groups.
@@ -75,8 +73,6 @@ pub enum Failure {
     Exec(i32),
     /// A barrier has failed. Every member has been killed.
     Shut(String),
-    /// Members have read bytes from this descriptor that a program outside has taken too. Every member has been killed.
-    SharedInput(RawFd),
     /// The keeper has died. Every member has been killed.
     KeeperDied,
     /// The caller would not wait for the last barrier. Every member has been killed.

@@ -3,7 +3,6 @@
 mod copy;
 mod end;
 mod ending;
-mod input;
 mod sockets;
 
 pub(crate) use ending::Ending;
@@ -14,14 +13,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::fs::{FileType, fstat};
-use tokio::sync::{SetOnce, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::TaskTracker;
 
 use crate::gate::Gate;
 use copy::{Flushes, Stop};
 pub(crate) use end::is_deserted;
 use end::{Blocking, End, deserted};
-use input::Input;
 pub(crate) use sockets::relay;
 
 /// All that is held must still scroll past after an interrupt.
@@ -38,8 +36,6 @@ pub(crate) struct Channel {
 pub(crate) enum Kind {
     Terminal,
     Socket,
-    /// A pipe that the command reads, under this number.
-    Input(RawFd),
     /// A pipe or a file, which the command has under this number.
     Output(RawFd),
 }
@@ -50,7 +46,6 @@ pub(crate) struct Relays {
     tasks: TaskTracker,
     flushes: Vec<(Kind, mpsc::UnboundedSender<oneshot::Sender<()>>)>,
     unwritten: Arc<Mutex<Option<(RawFd, io::Error)>>>,
-    shared: Arc<SetOnce<RawFd>>,
 }
 
 impl Relays {
@@ -70,14 +65,6 @@ impl Relays {
         let ahead_bytes = match kind {
             Kind::Terminal => TERMINAL_AHEAD_BYTES,
             Kind::Output(_) => sockets::AHEAD_BYTES,
-            Kind::Input(number) => {
-                let (input, inside) = Input::new(inside, outside)?;
-                let shared = self.shared.clone();
-                self.tasks.spawn(async move {
-                    input.carry(&gate, inside, &mut flushes, || _ = shared.set(number)).await
-                });
-                return Ok(());
-            }
             Kind::Socket => {
                 let (inside, outside) = (End::socket(inside)?, End::socket(outside)?);
                 self.tasks.spawn(async move {
@@ -135,11 +122,6 @@ impl Relays {
     /// Waits until every copy of the descriptors has been closed inside, and all has left.
     pub(crate) async fn finish(&self) {
         self.tasks.wait().await;
-    }
-
-    /// Waits until members have read bytes from a pipe that a program outside has taken too, and gives its descriptor.
-    pub(crate) async fn await_sharing(&self) -> RawFd {
-        *self.shared.wait().await
     }
 
     /// A descriptor whose file refused bytes that a member believes it has written, as a full disk does.

@@ -40,12 +40,8 @@ pub(crate) struct Terminal {
     place: Option<Place>,
     /// Whether other programs of a pipeline write to the outer terminal, and need its processing of newlines.
     is_piped: bool,
-    /// What has been typed, and the inner terminal has yet to be given.
+    /// What has been typed, and the inner terminal has had no room for.
     typed: Vec<u8>,
-    /// How much of that the front knows of.
-    counted: usize,
-    /// How much of that may enter.
-    admitted: usize,
 }
 
 impl Terminal {
@@ -73,8 +69,6 @@ impl Terminal {
             place: None,
             is_piped,
             typed: Vec::new(),
-            counted: 0,
-            admitted: 0,
         };
         terminal.copy_size();
         Ok(Some((terminal, slave)))
@@ -170,7 +164,6 @@ impl Terminal {
         match (self.typed.is_empty(), self.is_taken()) {
             (true, true) => vec![outer(PollFlags::IN)],
             (true, false) => vec![outer(PollFlags::empty())],
-            (false, _) if self.admitted == 0 => vec![outer(PollFlags::empty())],
             (false, _) => {
                 vec![outer(PollFlags::empty()), PollFd::new(&self.master, PollFlags::OUT)]
             }
@@ -181,27 +174,7 @@ impl Terminal {
         is_deserted(&self.outer)
     }
 
-    /// How many bytes have been typed since the last call.
-    pub(crate) fn count_new_keys(&mut self) -> usize {
-        self.typed.len() - std::mem::replace(&mut self.counted, self.typed.len())
-    }
-
-    /// Lets `count` more of those enter, and writes as many as there is room for.
-    pub(crate) fn admit_keys(&mut self, count: usize) {
-        self.admitted += count;
-        if self.admitted == 0 {
-            return;
-        }
-        let gone = match rustix::io::write(&self.master, &self.typed[..self.admitted]) {
-            Ok(written) => written,
-            Err(Errno::AGAIN | Errno::INTR) if !is_deserted(&self.master) => 0,
-            Err(_) => self.admitted,
-        };
-        self.typed.drain(..gone);
-        (self.counted, self.admitted) = (self.counted - gone, self.admitted - gone);
-    }
-
-    /// Reads what has been typed, or passes on what has been admitted. Returns the signal that a new key stands for, if it ends programs.
+    /// Passes on what has been typed. Returns the signal that a key in it stands for, if it ends programs.
     pub(crate) fn carry_input(&mut self) -> Option<Signal> {
         let mut keys = [0; INPUT_BYTES];
         let mut length = 0;
@@ -214,7 +187,11 @@ impl Terminal {
             }
             self.typed.extend(&keys[..length]);
         }
-        self.admit_keys(0);
+        match rustix::io::write(&self.master, &self.typed) {
+            Ok(written) => _ = self.typed.drain(..written),
+            Err(Errno::AGAIN | Errno::INTR) if !is_deserted(&self.master) => {}
+            Err(_) => self.typed.clear(),
+        }
         let codes = &self.saved.as_ref()?.special_codes;
         [(SpecialCodeIndex::VINTR, Signal::SIGINT), (SpecialCodeIndex::VQUIT, Signal::SIGQUIT)]
             .into_iter()

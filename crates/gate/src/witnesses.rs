@@ -10,7 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
-use nix::sys::signal::{SigSet, Signal, killpg};
+use nix::sys::signal::{SigSet, Signal, kill, killpg};
 use nix::unistd::{ForkResult, Pid, fork, getpgid, getpgrp, getpid, setpgid};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
@@ -59,20 +59,16 @@ impl Witnesses {
         Ok(())
     }
 
-    /// Whom to send `signal`, as `kill` names it. Call this once for each that comes. A command with a group of its own gets each exactly once.
-    pub(crate) fn recipient(&self, command: Pid, signal: Signal, sender: i32) -> Option<Pid> {
+    /// Call this once for each signal that comes. A command with a group of its own gets each exactly once.
+    pub(crate) fn pass_on(&self, command: Pid, signal: Signal, sender: i32) {
         let senders = [&self.in_group, &self.outside].map(|it| sender_of(&it.line, signal as i32));
         let was_to_group = matches!(senders, [Ok(in_group), Ok(outside)] if in_group == sender && outside != sender);
-        match getpgid(Some(command)) {
-            Ok(group) if was_to_group => (group != getpgrp()).then(|| whole_group(group)),
-            _ => Some(command),
-        }
+        _ = match getpgid(Some(command)) {
+            Ok(group) if was_to_group && group == getpgrp() => Ok(()),
+            Ok(group) if was_to_group => killpg(group, signal),
+            _ => kill(command, signal),
+        };
     }
-}
-
-/// What `kill` calls a process group.
-pub(crate) fn whole_group(group: Pid) -> Pid {
-    Pid::from_raw(-group.as_raw())
 }
 
 struct Witness {

@@ -359,9 +359,7 @@ impl<'a> Calls<'a> {
         let scene = &self.replay.scene;
         scene.lock().roles = cast.iter().map(|(spot, role)| (spot.dentry.clone(), *role)).collect();
         // A cached name would show the real directory, and the kernel would remove or move that.
-        // An open for writing needs its lookup too, which keeps it clear of an `exec`.
-        let writes = scene.lock().opens_for_writing;
-        let pretended = cast.iter().filter(|(_, role)| writes || !matches!(role, Role::Present(_)));
+        let pretended = cast.iter().filter(|(_, role)| !matches!(role, Role::Present(_)));
         let pretended = Vec::from_iter(pretended.map(|(spot, _)| spot.dentry.clone()));
         let mut outcome = Err(Errno::BUSY);
         self.replay.hook.while_uncached(&pretended, Box::new(|| outcome = call()));

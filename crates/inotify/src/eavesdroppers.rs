@@ -3,8 +3,6 @@
 //! The lookout finds a watch up to seconds late, which is too late for this. So a run begins with a survey of the processes
 //! that have used the mount, and while it lasts each new watch is noted before it is added. Working directories are
 //! found in the same way, since `getcwd` tells of a move as a watch would.
-//!
-//! On a cached mount neither need send a request. There the surveys take in every process, and go on for as long as there is a run.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,7 +21,6 @@ use crate::lookout::search::{device_field, rest_after, timed, watches_of};
 /// How long a thread may take to add its watch, once we have answered it.
 const SUSPICION: Duration = Duration::from_secs(3);
 const SURVEY_INTERVAL_MIN: Duration = Duration::from_secs(1);
-const CACHED_SURVEY_INTERVAL_MIN: Duration = Duration::from_millis(250);
 /// How long a run waits for its first survey. Until that ends, everything counts as watched.
 const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
 /// With nothing watched, only this many working directories call for a survey, which drops those that have been left.
@@ -101,22 +98,17 @@ impl Eavesdroppers {
         self.has_suspect.notify_one();
     }
 
-    /// Surveys the processes that `outsiders` lists, for as long as there may be a watch. That is told whether to list all, and gives `None` if there
+    /// Surveys the processes that `outsiders` lists, for as long as there may be a watch. That gives `None` if there
     /// is no run. `device` is the mount's `major:minor`. The future never ends.
     pub(crate) async fn keep_surveying(
         &self,
         device: &str,
-        is_cached: bool,
-        outsiders: Arc<dyn Fn(bool) -> Option<Vec<Thread>> + Send + Sync>,
+        outsiders: Arc<dyn Fn() -> Option<Vec<Thread>> + Send + Sync>,
     ) {
-        let interval_min = if is_cached { CACHED_SURVEY_INTERVAL_MIN } else { SURVEY_INTERVAL_MIN };
-        let (mut rest, mut has_cached_run) = (interval_min, false);
+        let mut rest = SURVEY_INTERVAL_MIN;
         loop {
             let routine = async {
-                while !has_cached_run
-                    && !self.has_any()
-                    && self.known.read().places.len() < PLACES_BEFORE_SURVEY
-                {
+                while !self.has_any() && self.known.read().places.len() < PLACES_BEFORE_SURVEY {
                     self.has_suspect.notified().await;
                 }
                 tokio::time::sleep(rest).await;
@@ -124,9 +116,8 @@ impl Eavesdroppers {
             tokio::select! { () = self.is_survey_awaited.notified() => {}, () = routine => {} }
             let (began, runs) = (Instant::now(), self.known.read().beginning.len());
             let (outsiders, device) = (outsiders.clone(), device.to_owned());
-            let (found, cost) = timed(move || Some(survey(outsiders(is_cached)?, &device))).await;
-            rest = rest_after(cost).max(interval_min);
-            has_cached_run = is_cached && found.is_some();
+            let (found, cost) = timed(move || Some(survey(outsiders()?, &device))).await;
+            rest = rest_after(cost).max(SURVEY_INTERVAL_MIN);
             self.change(|known| {
                 known.beginning.drain(..runs);
                 let has_run = found.is_some() || !known.beginning.is_empty();

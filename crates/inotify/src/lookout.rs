@@ -46,8 +46,6 @@ pub(crate) struct Callers {
     /// Each has the time at which it first did.
     threads: Sharded<Thread, (Option<Process>, Instant)>,
     has_some: Notify,
-    /// Until then, the kernel may let a watch be added with no request. It is cleared by a look that begins later.
-    unasked_until: Mutex<Option<Instant>>,
     /// The living processes that ever have, or that have been found with a watch.
     acquaintances: Arc<Mutex<HashSet<Thread>>>,
 }
@@ -106,21 +104,11 @@ pub(crate) struct Discovery {
 
 impl Callers {
     pub(crate) fn new() -> Self {
-        let (has_some, unasked_until, acquaintances) = Default::default();
-        Self { threads: sharded(), has_some, unasked_until, acquaintances }
-    }
-
-    /// Notes that for this long, anybody can add a watch without a request.
-    pub(crate) fn allow_for_unasked(&self, life: Duration) {
-        let mut until = self.unasked_until.lock();
-        if until.is_none() {
-            self.has_some.notify_one();
-        }
-        *until = until.max(Some(Instant::now() + life));
+        Self { threads: sharded(), has_some: Notify::new(), acquaintances: Arc::default() }
     }
 
     fn is_empty(&self) -> bool {
-        self.threads.is_empty() && self.unasked_until.lock().is_none()
+        self.threads.is_empty()
     }
 
     /// The thread must still be waiting for its answer, since it may end as soon as it has that.
@@ -260,7 +248,7 @@ impl Lookout {
             self.sweeps.note_callers(began);
             self.unlisted_until = Some(began);
         }
-        let cost = self.gather_suspects(began).await;
+        let cost = self.gather_suspects().await;
         // This comes second, so that a caller's heir is listed if the caller is found to have ended.
         let is_sweep = self.consult_census(began).await;
         for user in self.users.values_mut() {
@@ -308,8 +296,8 @@ impl Lookout {
         Discovery { watches: added, since: since.unwrap_or(began) }
     }
 
-    /// Hands the callers to their users, in the look that `began` then. Returns the processor time that it took.
-    async fn gather_suspects(&mut self, began: Instant) -> Duration {
+    /// Hands the callers to their users. Returns the processor time that it took.
+    async fn gather_suspects(&mut self) -> Duration {
         let (mut callers, mut quiet_until) = (Vec::new(), Instant::now());
         self.callers.threads.retain(|thread, (process, called_at)| {
             callers.extend(process.map(|process| (*thread, process)));
@@ -321,24 +309,17 @@ impl Lookout {
             let owed_since = self.sweeps.owed_since().unwrap_or(quiet_until);
             self.looked_at = self.looked_at.max(quiet_until.min(owed_since));
         }
-        let may_not_ask = {
-            let mut until = self.callers.unasked_until.lock();
-            until.take_if(|until| *until < began).or(*until).is_some()
-        };
-        if callers.is_empty() && !may_not_ask {
+        if callers.is_empty() {
             return Duration::ZERO;
         }
         let all = self.callers.clone();
-        let (unasked, cost) = timed(move || {
-            let mut living = all.acquaintances();
-            for ended in living.extract_if(.., |process| process.is_gone()) {
+        let ((), cost) = timed(move || {
+            for ended in all.acquaintances().into_iter().filter(|process| process.is_gone()) {
                 all.acquaintances.lock().remove(&ended);
             }
-            living.retain(|_| may_not_ask);
-            Vec::from_iter(living.into_iter().filter_map(|it| Some((it, it.process()?))))
         })
         .await;
-        for (thread, Process { leader, user }) in callers.into_iter().chain(unasked) {
+        for (thread, Process { leader, user }) in callers {
             self.user(user).suspects.insert(thread, leader);
         }
         cost
@@ -494,33 +475,7 @@ mod tests {
         callers.note(Thread::current());
         let answered_at = Instant::now();
         lookout.note_change();
-        lookout.gather_suspects(Instant::now()).await;
+        lookout.gather_suspects().await;
         assert!((woken_at..=answered_at).contains(&lookout.told_until()));
-    }
-
-    #[tokio::test]
-    async fn a_watch_that_was_added_without_a_request_is_found_before_any_sweep() {
-        use rustix::fs::{inotify, major, minor, stat};
-
-        let (folder, callers) = (tempfile::tempdir().unwrap(), Arc::new(Callers::new()));
-        let found = stat(folder.path()).unwrap();
-        let device = format!("{}:{}", major(found.st_dev), minor(found.st_dev));
-        let mut lookout = Lookout::new(callers.clone(), &device, folder.path());
-        callers.note(Thread::current());
-        callers.allow_for_unasked(Duration::from_secs(3600));
-        while lookout.listed_at.is_none() || !callers.threads.is_empty() {
-            lookout.look().await;
-        }
-        lookout.users.clear();
-        let instance = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
-        inotify::add_watch(&instance, folder.path(), inotify::WatchFlags::CREATE).unwrap();
-        for _ in 0..600 {
-            lookout.look().await;
-            if lookout.watches().has(Ino(found.st_ino)) {
-                return;
-            }
-            tokio::time::sleep_until(lookout.rests_until()).await;
-        }
-        panic!("the watch was never found");
     }
 }

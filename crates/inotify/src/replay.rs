@@ -93,21 +93,12 @@ impl Replay {
     /// Keeps [`Self::eavesdroppers`] up to date. The future never ends.
     pub async fn survey_outsiders(self: Arc<Self>) {
         let this = self.clone();
-        let outsiders = move |takes_all| {
-            let mut processes = match takes_all {
-                true => Vec::from_iter(Thread::leaders()),
-                false => this.callers.acquaintances(),
-            };
+        let outsiders = move || {
+            let mut processes = this.callers.acquaintances();
             processes.retain(|process| !this.hook.is_in_run(*process));
             this.filesystem.batches.has_run().then_some(processes)
         };
-        self.eavesdroppers
-            .keep_surveying(
-                &self.own_calls.mount.device,
-                self.nodes.is_cached(),
-                Arc::new(outsiders),
-            )
-            .await;
+        self.eavesdroppers.keep_surveying(&self.own_calls.mount.device, Arc::new(outsiders)).await;
     }
 
     /// Returns once every change that has returned on any mount has been raised on every watch that there is. It may be dropped.
@@ -160,21 +151,9 @@ impl Replay {
         }
     }
 
-    /// Whether a subdirectory may have stepped aside from `directory`.
-    pub fn has_vacancy(&self, directory: NodeId) -> bool {
-        self.vacating_in.load(SeqCst) == directory.0
-    }
-
-    /// Records that `thread` is about to get a reply after which the kernel may keep attributes for `life`. In that time a
-    /// watch can be added with no request, so each look searches every process that has ever made one.
-    pub fn note_kept_attributes(&self, thread: Thread, life: Duration) {
-        self.callers.note(thread);
-        self.callers.allow_for_unasked(life);
-    }
-
     /// Waits until what has stepped aside from `directory` is back. A watcher that hears of it will look for it at once.
     pub async fn outlast_vacancy(&self, thread: Thread, directory: NodeId) {
-        let is_vacated = || self.has_vacancy(directory);
+        let is_vacated = || self.vacating_in.load(SeqCst) == directory.0;
         if !is_vacated() || self.own_calls.node_of(thread).is_some() {
             return;
         }

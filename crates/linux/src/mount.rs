@@ -14,7 +14,7 @@ use std::sync::Arc;
 pub use self::options::MountOptions;
 pub use self::place::Place;
 pub use self::requirements::Lack;
-use self::requirements::{lack_for_inspecting, require_for_caching};
+use self::requirements::lack_for_inspecting;
 use crate::bequest::Deposit;
 use crate::mount_lock::MountLock;
 use crate::mount_table::{MountEntry, Unmount};
@@ -44,9 +44,6 @@ impl Attachment {
             && let Some(lack) = lack_for_inspecting()?
         {
             return Err(io::Error::other(lack));
-        }
-        if options.is_cached {
-            require_for_caching()?;
         }
         let device = connection::open(directory, options)?;
         let entry = MountEntry::at(directory)?

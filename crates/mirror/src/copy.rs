@@ -15,7 +15,6 @@ mod former;
 mod former_sizes;
 mod lookups;
 mod returning;
-mod times;
 mod unconditional;
 
 use std::sync::{Arc, Weak};
@@ -33,7 +32,6 @@ pub use self::former::Protection;
 use self::former_sizes::FormerSizes;
 use self::lookups::Lookups;
 use self::returning::Returning;
-use self::times::Times;
 pub(crate) use self::unconditional::{UnconditionalReply, Unconditionals};
 use crate::order::ReplyMark;
 use crate::receipts::{Delivery, Receipt, Unsent};
@@ -51,7 +49,6 @@ pub struct KernelCopy {
     latest_change_time: Time,
     /// The count of links that came with that, less any that the kernel takes off by itself.
     pub(crate) links_told: u32,
-    pub(crate) times: Times,
     pub(crate) changes: u64,
     /// The copy has this change or a later one, and only an unconditional reply could undo that.
     taken: u64,
@@ -63,8 +60,6 @@ pub struct KernelCopy {
     former_sizes: FormerSizes,
     /// The copy's size is no less than this, whichever change it has.
     least_size: u64,
-    /// Nor more than this, or than the size that it has been told.
-    greatest_size: u64,
     /// Where the WRITE that is being staged ends.
     writing_to: Option<u64>,
     returning: Option<Box<Returning>>,
@@ -89,8 +84,7 @@ pub(crate) struct CopyRecord {
 
 impl From<CopyRecord> for KernelCopy {
     fn from(CopyRecord { told, is_taken, least_size }: CopyRecord) -> Self {
-        let (changes, greatest_size) = ((!is_taken).into(), u64::MAX);
-        Self { told: Some(told), changes, least_size, greatest_size, ..Self::default() }
+        Self { told: Some(told), changes: (!is_taken).into(), least_size, ..Self::default() }
     }
 }
 
@@ -132,7 +126,6 @@ impl KernelCopy {
             self.resize(|old| old.max(size));
         }
         self.tell_links(attributes);
-        self.times.tell(attributes, self.told.is_none());
         self.tell_facts(attributes.into())
     }
 
@@ -181,7 +174,6 @@ impl KernelCopy {
     }
 
     fn tell_facts(&mut self, facts: Facts) -> u64 {
-        self.may_reach(facts.size);
         self.returning.iter_mut().for_each(|write| write.overshoots |= facts.size < write.end);
         self.least_size = self.told.map_or(facts.size, |_| self.least_size().min(facts.size));
         if let Some(old) = self.told.replace(facts).filter(|told| *told != facts) {
@@ -297,7 +289,6 @@ impl KernelCopy {
 impl KernelCopy {
     /// Follows such a change.
     pub(crate) fn resize(&mut self, size: impl Fn(u64) -> u64) {
-        self.may_reach(0);
         self.former_sizes.resize(&size);
         if let Some(told) = &mut self.told {
             told.size = size(told.size);
@@ -308,14 +299,12 @@ impl KernelCopy {
     /// Records that the kernel is about to raise its size to `end`, and to zero the pages in between.
     /// Nothing will show when it has, so the copy counts as out of date.
     pub fn note_extending(&mut self, end: u64) {
-        self.may_reach(end);
         self.least_size = self.least_size();
         self.changes += u64::from(end > self.least_size);
     }
 
     /// Records that a WRITE which ends at `end` is about to be staged. The kernel zeros no page below that from now on.
     pub(crate) fn begin_write(&mut self, end: u64) {
-        self.may_reach(end);
         (self.least_size, self.writing_to) = (self.least_size.max(end), Some(end));
     }
 
@@ -341,7 +330,6 @@ impl KernelCopy {
         true_end: u64,
     ) -> Option<u64> {
         self.end_return(Receipt::Lock(node));
-        self.may_reach(end);
         let size = Some(true_end.min(self.told?.size)).filter(|size| *size < end);
         let (overshoots, is_followed) = (size.is_some(), false);
         self.returning = Some(Box::new(Returning { writer, node, end, overshoots, is_followed }));
@@ -391,7 +379,6 @@ impl KernelCopy {
 
     /// Records that a notification is about to raise the size to `end`. Hold the result until it has.
     pub(crate) fn begin_raising(&mut self, end: u64) -> Arc<()> {
-        self.may_reach(end);
         let others = self.raising.0.upgrade();
         let end = if others.is_some() { end.max(self.raising.1) } else { end };
         let raising = others.unwrap_or_default();
@@ -429,19 +416,6 @@ impl KernelCopy {
     /// The copy's size, if that is known.
     pub(crate) fn size_taken(&self) -> Option<u64> {
         self.told.filter(|_| self.has(self.changes)).map(|told| told.size)
-    }
-
-    /// Whether the copy's size can be more than `size`.
-    pub fn may_exceed(&self, size: u64) -> bool {
-        self.size_taken().unwrap_or(self.greatest_size.max(self.size_told())) > size
-    }
-
-    /// Call this before anything that could change the copy's size, which may then be as much as `size`.
-    fn may_reach(&mut self, size: u64) {
-        let is_still =
-            self.writing_to.is_none() && !self.may_overshoot() && !self.is_being_raised();
-        let so_far = self.size_taken().filter(|_| is_still);
-        self.greatest_size = so_far.unwrap_or(self.greatest_size.max(self.size_told())).max(size);
     }
 
     /// The least size that the copy can have.
@@ -498,11 +472,6 @@ impl KernelCopy {
     pub fn note_check_ended(&mut self) {
         let settled = self.settled();
         self.former.forget(|change| change <= settled);
-    }
-
-    /// What the kernel has last been told.
-    pub fn protection(&self) -> Option<Protection> {
-        self.told.map(|told| told.protection)
     }
 
     pub(crate) fn owner(&self) -> Option<u32> {
@@ -565,19 +534,6 @@ mod tests {
         assert!(!is_certain(&copy));
         copy.note_check_ended();
         assert!(is_certain(&copy));
-    }
-
-    #[test]
-    fn a_size_that_has_yet_to_be_taken_is_exceeded_only_after_a_larger_one() {
-        let mut copy = KernelCopy::default();
-        let tell = |copy: &mut KernelCopy, size| copy.tell_facts(Facts { size, ..facts(0o644) });
-        [5, 8].into_iter().for_each(|size| _ = tell(&mut copy, size));
-        assert!(copy.may_exceed(7) && !copy.may_exceed(8));
-        let change = tell(&mut copy, 3);
-        assert!(copy.may_exceed(7));
-        copy.refreshed(change, ReplyMark::default());
-        tell(&mut copy, 4);
-        assert!(!copy.may_exceed(4));
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! All that the mirror learns from outside, and all that it has done.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -24,10 +23,6 @@ pub trait Observer: Send + Sync {
     fn is_blocked(&self, thread: Thread) -> bool;
     /// Whether `thread` has surely dealt with every reply that was sent before this look.
     fn has_run(&self, thread: Thread) -> bool;
-    /// Whether `thread` is seen to be asleep at a place to which it cannot come while it takes a reply. This is dearer.
-    fn is_blocked_elsewhere(&self, _thread: Thread) -> bool {
-        false
-    }
     /// Whether `thread` has ended.
     fn is_gone(&self, thread: Thread) -> bool;
 }
@@ -42,8 +37,6 @@ pub enum Action {
     RaiseSize(NodeId, Range<u64>),
     /// Drop a name, which takes its directory's lock.
     DropName(Dentry),
-    /// Have the kernel look these names in a directory up again. That takes its lock too.
-    ExpireNames(NodeId, Vec<Arc<[u8]>>),
     /// Evict those of the nodes that nothing is using.
     Prune(Vec<NodeId>),
     /// Make the kernel send a SETATTR, whose reply it never discards. This takes the inode's lock.
@@ -92,10 +85,8 @@ pub enum HeldLock {
 pub trait Driver: Send + Sync + 'static {
     /// Returns once `action` has been carried out.
     fn carry_out(&self, action: Action) -> BoxFuture<'_, ()>;
-    /// Invalidates the attributes of `node`, those in the LOOKUPs and GETATTRs that are under way included. It never waits.
+    /// Has the kernel discard the attributes in the LOOKUPs and GETATTRs that are under way. It never waits.
     fn void_replies(&self, node: NodeId);
-    /// The same, which returns whether the kernel has such an inode.
-    fn invalidate(&self, node: NodeId) -> bool;
     /// Makes the kernel ask for the attributes of a node that `caller` is using.
     fn refresh(&self, node: NodeId, caller: Option<Thread>) -> BoxFuture<'_, Refresh>;
     /// The change time in the kernel's copy of such a node. Looking takes no lock.
@@ -109,8 +100,6 @@ pub trait Driver: Send + Sync + 'static {
     fn own_call_of(&self, thread: Thread) -> Option<NodeId>;
     /// The lock that `thread`, which is waiting for our reply, may hold.
     fn lock_held_by(&self, thread: Thread) -> impl Future<Output = Option<HeldLock>> + Send;
-    /// Whether `thread`, which is waiting for the reply to a GETATTR, is known to use no name on the strength of that.
-    fn has_walked_path(&self, thread: Thread) -> impl Future<Output = bool> + Send;
     /// Whether the call of such a thread seems to have started again already.
     fn has_started_again(&self, thread: Thread) -> impl Future<Output = bool> + Send;
     /// How much processor time `thread` has had, or `None` if it is not runnable.
@@ -134,10 +123,6 @@ pub trait Driver: Send + Sync + 'static {
     fn may_tell_outsider(&self, _directory: Ino, _name: &[u8]) -> bool {
         false
     }
-    /// How long the read lease lasts, if `stat` is true and durable, and the mirror will be told before it changes.
-    fn lease_left_on(&self, stat: &Stat) -> Option<Duration>;
-    /// Whether the same goes for `name` in `directory` leading to `ino`, or to nothing.
-    fn has_lease_on_name(&self, directory: Ino, name: &[u8], ino: Option<Ino>) -> bool;
     /// The present tenure, in which no other mount can change what this one has read.
     fn tenure(&self) -> impl Future<Output = Result<Option<Tenure>>> + Send;
     /// Whether other mounts are about to stop telling this one of their commits.

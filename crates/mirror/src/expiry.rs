@@ -55,11 +55,6 @@ impl Owed {
         owed.inspect(|owed| _ = owed.taken_by.get_or_init(|| observer.now()));
     }
 
-    /// The reply that has just been begun for `thread`, unless another thread's has displaced it.
-    pub(crate) fn last_of(&self, thread: Thread) -> Option<Arc<TimedDelivery>> {
-        self.slot(thread).lock().clone().filter(|owed| owed.delivery.thread == thread)
-    }
-
     fn slot(&self, thread: Thread) -> &Mutex<Option<Arc<TimedDelivery>>> {
         // The threads of one program have neighbouring ids, and should not share a cache line.
         &self.0[thread.0.wrapping_mul(9) as usize % self.0.len()]
@@ -77,18 +72,6 @@ impl TimedDelivery {
             && self.delivery.is_seen_taken(observer, self.never_blocks.load(SeqCst))
         {
             self.taken_by.get_or_init(|| observer.now());
-        }
-    }
-
-    /// The same, even if the caller is in a deep sleep, as for a lock whose holder waits for this receipt.
-    pub(crate) fn probe_closely(&self, observer: &dyn Observer) {
-        self.probe(observer);
-        let Self { delivery, taken_by, .. } = self;
-        if !self.has_receipt()
-            && delivery.is_sent()
-            && observer.is_blocked_elsewhere(delivery.thread)
-        {
-            taken_by.get_or_init(|| observer.now());
         }
     }
 

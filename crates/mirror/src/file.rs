@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use tarn_format::Attributes;
@@ -23,8 +22,6 @@ pub(crate) struct Pages {
     pub(crate) overreaches: u64,
     /// How many of those times are known to be followed by a drop.
     pub(crate) overreaches_dropped: u64,
-    /// When the file was last found to have been changed in place, on a cached mount.
-    pub(crate) changed_at: Option<Duration>,
 }
 
 /// What the handles on a file share.
@@ -36,10 +33,6 @@ pub(crate) struct Open {
     /// Whether pages were made while one of the handles could be mapped. Older pages do not count,
     /// since the kernel drops them when a direct handle is mapped.
     pub(crate) is_mapped: bool,
-    /// Whether its pages have been revoked, and no program has asked for its attributes since, as a `read` through them would.
-    pub(crate) is_unasked: bool,
-    /// Whether pages were made then, and so for a mapping.
-    pub(crate) has_faulted: bool,
     /// The handles that could be mapped for writing, and of which a descriptor has been closed. A mapping outlives that.
     pub(crate) closed: BTreeSet<Handle>,
     pub(crate) writes: Writes,
@@ -101,14 +94,12 @@ pub struct Access {
     pub writes: bool,
     /// Its reads and writes go around the kernel's pages.
     pub is_direct: bool,
-    /// Its `read` calls go through them, as only on a cached mount.
-    pub reads_pages: bool,
 }
 
 impl Access {
     /// Whether the handle is a running program's own, which `execve` has opened.
     pub fn executes(self) -> bool {
-        self.reads && !self.is_direct && !self.reads_pages
+        self.reads && !self.is_direct
     }
 
     /// Whether the handle writes through the kernel's pages.

@@ -9,7 +9,6 @@
 //! | `links` | A file's names, and the kernel's count of them. |
 //! | `place` | Where a directory is. |
 //! | `family`, `expiry` | The names that are cached in a directory. |
-//! | `lives` | On a cached mount, the attributes and the names that the kernel may use without asking. |
 //! | `receipts` | Proof that a reply has been taken, on which the others rest. |
 //!
 //! [`Mirror`] decides from that record what must happen before a reply may be sent.
@@ -23,7 +22,6 @@ mod expiry;
 mod family;
 mod file;
 mod links;
-mod lives;
 mod mirror;
 mod node;
 mod nodes;
@@ -36,7 +34,7 @@ pub use copy::{KernelCopy, Protection};
 pub use driver::{Action, Driver, HeldLock, Locking, Observer, Refresh};
 pub use file::Access;
 pub use links::Shown;
-pub use mirror::{Life, Mirror, NameChange};
+pub use mirror::Mirror;
 pub use nodes::directories::is_limbo;
 pub use nodes::links::Unlinking;
 pub use nodes::open_directories::Claim;

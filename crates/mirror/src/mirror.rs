@@ -3,10 +3,6 @@
 mod catching_up;
 mod commits;
 mod deadlocks;
-mod first_lookups;
-mod lasting_names;
-mod listings;
-mod lives;
 mod names;
 mod outlasting;
 mod padding;
@@ -16,7 +12,6 @@ mod references;
 mod replies;
 mod sizes;
 mod stamps;
-mod withdrawal;
 mod writes;
 
 use std::pin::pin;
@@ -30,8 +25,6 @@ use parking_lot::Mutex;
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
 
-pub use self::lasting_names::NameChange;
-pub use self::lives::Life;
 use crate::driver::{Action, Driver, Locking};
 use crate::expiry::Owed;
 use crate::nodes::Nodes;

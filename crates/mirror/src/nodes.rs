@@ -29,7 +29,6 @@ use self::succession::Outline;
 use crate::driver::Observer;
 use crate::family::Family;
 use crate::file::Open;
-use crate::lives::Lives;
 use crate::node::Node;
 use crate::order::{Order, ReplyMark};
 
@@ -46,13 +45,11 @@ pub struct Nodes {
     /// Includes every file that is being read and may have pages. Lock this before any node.
     paged: Mutex<BTreeSet<Ino>>,
     settings: Settings,
-    /// Only a cached mount has this. Lock it after any node.
-    pub(crate) lives: Option<Lives>,
     pub(crate) order: Order,
     pub(crate) observer: Arc<dyn Observer>,
 }
 
-/// What is recorded. The names of directories always are, and those of files only as these say.
+/// Which names of files are recorded. Those of directories always are.
 pub struct Settings {
     /// The latest few, for a kernel that evicts a file only if it is told the file's names.
     pub needs_names: bool,
@@ -60,8 +57,6 @@ pub struct Settings {
     pub keeps_last_names: bool,
     /// Those of regular files that [`Nodes::dentry_of`] must know.
     pub keeps_name: fn(&[u8]) -> bool,
-    /// Whether the kernel may keep attributes, and the names of files too.
-    pub is_cached: bool,
     /// Where all is recorded again, for an heir.
     pub estate: Estate,
 }
@@ -80,7 +75,6 @@ impl Nodes {
             open_directories,
             has_had_layer,
             paged,
-            lives: settings.is_cached.then(Lives::default),
             settings,
             order,
             observer,
@@ -131,9 +125,6 @@ impl Nodes {
             match node.lookups {
                 0 => self.settings.estate.remove(Section::Node, id.0),
                 _ => self.record(id, node),
-            }
-            if let Some(lives) = self.lives.as_ref().filter(|_| node.lookups == 0) {
-                self.erase_names(id, &lives.forget((node.ino, id)));
             }
             node.lookups == 0
         });
@@ -229,11 +220,6 @@ impl Nodes {
     /// How long ago that last was, if this daemon has seen it.
     pub fn time_since_check(&self, id: NodeId) -> Option<Duration> {
         Some(self.observer.now().saturating_sub(self.nodes.get(&id)?.place.checked_at?))
-    }
-
-    /// Whether this is the record of a cached mount.
-    pub fn is_cached(&self) -> bool {
-        self.lives.is_some()
     }
 
     /// Whether the kernel holds a node.

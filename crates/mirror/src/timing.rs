@@ -29,16 +29,6 @@ pub const REVOCATION_TIME: Duration = Duration::from_millis(200);
 /// How long the kernel may remember a name. A busy program looks each one up again this often, which costs
 /// it next to nothing, so a longer life would only lengthen the wait for a name that has become false.
 pub const NAME_LIFE: Duration = Duration::from_millis(20);
-/// The longest life of attributes on a cached mount, and so the longest that a late reply can leave them stale.
-pub const ATTRIBUTE_LIFE: Duration = Duration::from_secs(1);
-/// How long after its daemon's last reply a kernel may go on using them, with the rounding to its ticks.
-pub const EXPIRY_TIME: Duration = ATTRIBUTE_LIFE.saturating_add(Duration::from_millis(30));
-/// The life of a name there. Nothing rests on its end.
-pub(crate) const LASTING_NAME_LIFE: Duration = Duration::from_secs(24 * 3600);
-/// No name in a directory gets such a life for this long after another mount has wanted any of them.
-pub(crate) const CONTENTION_TIME: Duration = Duration::from_secs(1);
-/// A file that has been changed in place is opened for direct reads for this long.
-pub(crate) const RESTING_TIME: Duration = Duration::from_secs(10);
 /// A withdrawal of a name that takes this long is probably waiting for a lock whose holder waits at the gate.
 pub(crate) const WITHDRAWAL_PATIENCE: Duration = Duration::from_millis(50);
 /// No name is cached in a directory for this long after one directory has taken another's name there.

@@ -44,9 +44,6 @@ pub(crate) fn variables(directory: &Path) -> io::Result<Vec<(&'static str, OsStr
     Ok(vec![(PRELOAD, libraries), (ROOT, root_above(directory)?.into())])
 }
 
-/// Overrides [`variables`] on a mount that has no table, so that the library only repeats interrupted calls.
-pub(crate) const WITHOUT_TABLE: (&str, &str) = (ROOT, "none");
-
 /// The variable that tells the library how many seccomp filters it need not fear: this process's, and so many `more`.
 pub(crate) fn harmless_filters(more: u32) -> [(&'static str, String); 1] {
     [("TARN_TABLE_FILTERS", (filters::count_harmless() + more).to_string())]

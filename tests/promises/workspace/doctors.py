@@ -113,8 +113,8 @@ def withhold_output(judged: Verdict) -> None:
     judged.events["heard"] = [event for event in judged.events["heard"] if event["id"] != op["id"]]
 
 
-def show_the_last_step(judged: Verdict, is_cached: bool) -> None:
-    op = find(judged, "look", lambda op: judged.is_cached(op) == is_cached and is_calm(judged, op), part="head")
+def show_the_last_step(judged: Verdict) -> None:
+    op = find(judged, "look", lambda op: is_calm(judged, op), part="head")
     op["shown"] = op["step"] - 1
 
 
@@ -127,13 +127,11 @@ breaks("a confirmed close survives", lambda it: lose_step(it, in_run=False))
 breaks("a confirmed close in a run survives", lambda it: lose_step(it, in_run=True))
 breaks("an unconfirmed close is lost only with its mount", lambda it: lose_step(it, in_run=True, is_told=False))
 breaks("no close is confirmed while the store is down", lambda it: confirm_in_an_outage(it, "step", syncs=False))
-breaks("a plain mount shows a close that has returned", lambda it: show_the_last_step(it, is_cached=False))
-breaks("a cached mount shows a close that has returned", lambda it: show_the_last_step(it, is_cached=True))
+breaks("a mount shows a close that has returned", show_the_last_step)
 breaks("a look shows bytes that were written there", lambda it: find(it, "look").update(shown="garbled"))
 breaks("a chain's files are whole, with no gap", lambda it: chain(it)["files"].update({"2": "empty"}))
 breaks("a crash takes only a chain's latest changes", lambda it: chain(it).update(log=chain(it)["log"][:-2]))
-breaks("what an outsider has seen of a run survives", lambda it: lose_what_was_seen(it, lambda op: not it.is_cached(op), in_run=False))
-breaks("what an outsider has seen of a run on a cached mount survives", lambda it: lose_what_was_seen(it, it.is_cached, in_run=False))
+breaks("what an outsider has seen of a run survives", lambda it: lose_what_was_seen(it, lambda op: True, in_run=False))
 breaks("what a run had seen before it spoke survives", lambda it: lose_what_was_seen(it, lambda op: it.told(op) < NEVER, in_run=True))
 breaks("a run on a mount that lives has its command's status",
        lambda it: next(group for group in it.groups.values() if group["in_run"] and not it.is_struck(group["node"], group["start"], group["end"])).update(status=125))

@@ -27,7 +27,7 @@ from programs import SLOTS, Facts
 from rig import Rig
 
 MNT_FORCE = 1
-FLAGS = [[], ["--cached"], ["--rejoin", "--restart"], ["--cached", "--rejoin", "--restart"]]
+FLAGS = [[], [], ["--rejoin", "--restart"], ["--rejoin", "--restart"]]
 # A number is a mount's. `/after` strikes as a merge returns, and `/killed` first kills the merge. Otherwise the fault comes during the merge.
 DECKS = {
     "short": "kill:0 kill:1/after kill:2 kill:3 kill:steward upgrade:0 upgrade:1 upgrade:3/killed upgrade:steward pause:1:5 pause:2:5 pause:steward:5/killed "

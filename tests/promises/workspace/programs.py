@@ -176,7 +176,7 @@ class Program:
                 self.nap(.15)
 
     def follow(self) -> None:
-        """Looks at the last step of some chain, or at the next, so that a cached mount has something to keep."""
+        """Looks at the last step of some chain, or at the next."""
         slot = 0
         while self.is_at_work():
             self.nap(.3 if self.has_failed else .03)

@@ -86,9 +86,6 @@ class Verdict:
     def is_struck(self, node: int, start: float, end: float) -> bool:
         return any(blow["node"] == node and meets(blow, {"start": start, "end": end}) for blow in self.blows)
 
-    def is_cached(self, op: Facts) -> bool:
-        return "--cached" in self.begun["flags"][op["node"]]
-
     def gather_words(self) -> dict[int, tuple[list[float], list[float]]]:
         """For each run, when it said each thing that got out, and the earliest that this or a later one did. A status of 0 is its last word."""
         said = defaultdict(list)
@@ -144,11 +141,9 @@ class Verdict:
             if not self.check(3, "a look shows bytes that were written there", isinstance(shown, int), op, writer):
                 continue
             if op["wanted"] == op["step"] and (kept["file"] >= op["step"] or self.confirmed(writer) < op["start"]):
-                self.check(*((440, "a cached mount shows a close that has returned") if self.is_cached(op) else (2, "a plain mount shows a close that has returned")),
-                           shown >= op["step"], op, writer)
+                self.check(2, "a mount shows a close that has returned", shown >= op["step"], op, writer)
             if writer["in_run"] and not op["in_run"]:
-                self.check(442 if self.is_cached(op) else 142, f"what an outsider has seen of a run{' on a cached mount' * self.is_cached(op)} survives",
-                           kept[op["part"]] >= shown, op, writer, kept)
+                self.check(142, "what an outsider has seen of a run survives", kept[op["part"]] >= shown, op, writer, kept)
             elif op["in_run"] and self.told(op) < NEVER:
                 self.check(143, "what a run had seen before it spoke survives", kept[op["part"]] >= shown, op, writer, kept, self.told(op))
 

@@ -59,7 +59,7 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
         |target: &Target| target.is_gated() || matches!(target, Target::Tarn | Target::Baseline);
     ensure!(
         testbed.targets.iter().all(is_tarn),
-        "`bulk` measures only `tarn`, `run`, `cached` and `baseline`"
+        "`bulk` measures only `tarn`, `run` and `baseline`"
     );
     let projects = Projects::open(&options.projects)?;
     for project in [Project::Django, Project::NpmBare] {

@@ -103,8 +103,6 @@ pub(crate) enum Target {
     Batch,
     /// Tarn, with each worker of `resume` or `peak`, or command of `tools` or `bulk`, in a `tarn run` of its own.
     Run,
-    /// The same, on mounts that have `--cached`.
-    Cached,
     /// The build given by --baseline.
     Baseline,
     /// A local directory that all workers share: never cold, and not durable at close.
@@ -122,7 +120,7 @@ impl Target {
 
     /// Whether its commands are in runs.
     pub(crate) fn is_gated(self) -> bool {
-        matches!(self, Self::Run | Self::Cached)
+        self == Self::Run
     }
 
     pub(crate) fn name(self) -> &'static str {
@@ -131,7 +129,6 @@ impl Target {
             Self::FastLog => "fast-log",
             Self::Batch => "batch",
             Self::Run => "run",
-            Self::Cached => "cached",
             Self::Baseline => "baseline",
             Self::Disk => "disk",
             Self::Juicefs => "juicefs",

@@ -4,8 +4,7 @@ mod project;
 mod row;
 
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 
@@ -13,8 +12,6 @@ pub(crate) use self::project::{Project, Projects};
 pub(crate) use self::row::{Answer, Row};
 use self::row::{Plan, Usage};
 use crate::testbed::{Mount, Target, Testbed, User, Volume};
-
-const REST: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The tools")]
@@ -28,11 +25,6 @@ pub(crate) struct Options {
     /// Where downloads and prepared projects are kept from one run to the next.
     #[arg(long, env = "TARN_BENCH_PROJECTS", default_value = ".tools/projects")]
     projects: PathBuf,
-    // Gains the two figures between which a cached mount's warm pass lies. It is off because it doubles the
-    // time that a row takes. Turn it on with the target `cached`. See `journal/cached-mounts.md`.
-    /// After the warm pass, rest until the kernel's attributes have expired, and then make two more.
-    #[arg(long)]
-    rest: bool,
     /// Words to put before each command of the target `tarn`. {root} stands for the mount.
     #[arg(long, value_delimiter = ' ')]
     wrap: Vec<String>,
@@ -124,12 +116,6 @@ impl Trial<'_> {
         let mount = self.testbed.mount_alone(volume)?;
         for pass in passes {
             check(volume, &self.time(volume, &mount, pass)?, expected)?;
-        }
-        if self.options.rest && passes.contains(&"warm") {
-            thread::sleep(REST);
-            for pass in ["after a rest", "at once"] {
-                check(volume, &self.time(volume, &mount, pass)?, expected)?;
-            }
         }
         mount.unmount()
     }

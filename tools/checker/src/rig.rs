@@ -56,11 +56,6 @@ pub(crate) struct Options {
     /// Gives every scenario's volume a fast log, in a second store that imitates S3 Express.
     #[arg(long)]
     pub fast_log: bool,
-    // Puts cached mounts under the same faults, which is nothing to measure. It is off because mounts
-    // are not cached by default. Turn it on after changing `fuse` or `mirror`. See `journal/signals.md`.
-    /// Makes every mount a cached one, unless it is read-only or best-effort.
-    #[arg(long)]
-    pub cached: bool,
     // Puts Azure's protocol under the same faults, which is nothing to measure. It is off because no scenario
     // can then strike the store. Turn it on after changing `s3`. See `journal/azure.md`.
     /// Uses Azurite as the store, by way of this script, which is scripts/azurite.sh.
@@ -142,8 +137,6 @@ pub(crate) fn play(
         let flags = if node < writers { scenario.writer_flags } else { scenario.reader_flags };
         mount_flags.extend(flags[node as usize % flags.len()].split_whitespace().map(String::from));
         mount_flags.extend(scenario.untraced.then(|| "--best-effort".into()));
-        let is_fit = !scenario.untraced && !mount_flags.iter().any(|it| it == "--read-only");
-        mount_flags.extend((options.cached && is_fit).then(|| "--cached".into()));
         let machine = Machine { node, launcher, mount_flags, ..surveyor.clone() };
         nodes.push(Node {
             machine,

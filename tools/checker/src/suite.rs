@@ -68,7 +68,6 @@ fn run_one(scenario: &Scenario, options: &Options, evidence: &Path) -> Result<(b
     rig.arg("--tarn").arg(&options.tarn).arg(format!("--seed={}", options.seed));
     rig.args(["--profile", &options.profile]);
     rig.args(options.fast_log.then_some("--fast-log"));
-    rig.args(options.cached.then_some("--cached"));
     rig.args(options.azurite.iter().flat_map(|script| ["--azurite".as_ref(), script.as_os_str()]));
     rig.args(options.mounts.map(|mounts| format!("--mounts={mounts}")));
     rig.args(options.rounds.map(|rounds| format!("--rounds={rounds}")));

@@ -1,6 +1,5 @@
 //! One mount, and its daemon.
 
-use std::ffi::OsStr;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -54,14 +53,7 @@ impl<'a> Mount<'a> {
         let mut command = testbed.tarn();
         command.current_dir(&home).args(["mount", url, "tree", "--listen", listen]);
         command.args(["--cache-dir", cache, "--log-file", "log", "--pid-file", "pid"]);
-        let command = adjust(&mut command);
-        let is_unfit = |it: &OsStr| {
-            ["--cached", "--best-effort", "--read-only"].contains(&it.to_str().unwrap_or_default())
-        };
-        if std::env::var_os("TARN_TEST_CACHED").is_some() && !command.get_args().any(is_unfit) {
-            command.arg("--cached");
-        }
-        succeed(command);
+        succeed(adjust(&mut command));
         let pid = match fs::read_to_string(home.join("pid")).unwrap().trim().parse().unwrap() {
             1 => first_process_logging_to(&home.join("log")),
             pid => pid,

@@ -26,10 +26,7 @@ pub struct Peek<'a> {
 impl Mount {
     /// From now on `replica` is kept true. There is one at a time.
     pub fn keep_replica(&self, replica: Arc<dyn Replica>) {
-        self.shared.with_state(|state| {
-            state.session.iter().for_each(|session| replica.believe_until(session.valid_until));
-            state.view.replica = Some(replica);
-        });
+        self.shared.with_state(|state| state.view.replica = Some(replica));
     }
 
     /// Voids the replica's copy of the attributes of `file`, to which writes may now be staged.

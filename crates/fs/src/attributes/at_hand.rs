@@ -10,7 +10,7 @@ use super::Inodes;
 use crate::error::require;
 use crate::names::list_in;
 use crate::open::OpenFiles;
-use crate::{Listed, Result, Stat, inode, marks};
+use crate::{Listed, Result, inode};
 
 /// What can be read without any wait. For anything else, its methods give `None`.
 pub struct AtHand<'a> {
@@ -30,46 +30,6 @@ impl Inodes {
             self.context.update_losses();
         }
         self.context.mount.peek(party, |peek| fill(AtHand { peek, open: &self.context.open }));
-    }
-
-    /// When the read lease ends, if anybody may be shown `stat` until the replica is told otherwise.
-    pub fn lease_on(&self, Stat { ino, attributes }: &Stat) -> Option<Moment> {
-        let open = &self.context.open;
-        let is_plain = attributes.kind == Kind::Directory
-            || !open.may_be_written(*ino) && !open.losses.is_incomplete(*ino);
-        self.for_anybody(|mut at_hand| {
-            let found = is_plain.then(|| at_hand.committed(*ino))??;
-            // That of a `stat` also counts this mount's losses.
-            let version = attributes.version;
-            (Attributes { version, ..found } == *attributes).then(|| at_hand.valid_until())
-        })
-    }
-
-    /// Whether anybody may be shown `ino`, or nothing, at `name` in `directory`, until the replica is told otherwise.
-    pub fn has_lease_on_name(&self, directory: Ino, name: &[u8], ino: Option<Ino>) -> bool {
-        let found = self.for_anybody(|mut at_hand| at_hand.entry(directory, name));
-        found.is_some_and(|entry| entry.map(|it| it.ino) == ino)
-    }
-
-    /// Whether it is known at once that no mount is writing to `file`, and that it lacks no writes.
-    pub fn is_at_rest(&self, file: Ino) -> bool {
-        let (open, mut marks) = (&self.context.open, None);
-        self.fill_replica(Party::Mount, |mut at_hand| {
-            marks = at_hand.peek.read(|transaction| marks::load(transaction, file));
-        });
-        marks.is_some_and(|it| it.is_empty())
-            && !open.may_be_written(file)
-            && !open.losses.is_incomplete(file)
-    }
-
-    fn for_anybody<T>(&self, read: impl FnOnce(AtHand<'_>) -> Option<T>) -> Option<T> {
-        let mut found = None;
-        self.fill_replica(Party::Outsider(None), |mut at_hand| {
-            // The request that this is for has read them too.
-            at_hand.begin_guessing();
-            found = read(at_hand);
-        });
-        found
     }
 }
 
@@ -92,16 +52,10 @@ impl AtHand<'_> {
     /// What `stat` shows of `ino`, unless it is an open file. Writes to one change no key, and a real `stat` of
     /// one also brings the kernel's copy up to date. Nor may one that lacks writes be shown to whoever made them.
     pub fn stat(&mut self, ino: Ino) -> Option<Attributes> {
-        self.committed(ino).filter(|it| {
-            it.kind == Kind::Directory
-                || self.open.file(ino).is_none() && !self.open.losses.is_incomplete(ino)
-        })
-    }
-
-    fn committed(&mut self, ino: Ino) -> Option<Attributes> {
         let mut attributes = self.peek.read(|transaction| inode::load(transaction, ino))?;
         if attributes.kind != Kind::Directory {
-            return Some(attributes);
+            let is_plain = self.open.file(ino).is_none() && !self.open.losses.is_incomplete(ino);
+            return is_plain.then_some(attributes);
         }
         self.peek.read(|transaction| {
             // A directory's times take no lease, but they travel in the same batches as its names.

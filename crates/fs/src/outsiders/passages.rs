@@ -1,6 +1,6 @@
 //! The directories through which an outsider may have just been let.
 //!
-//! On a cached mount those are all whose attributes the kernel keeps. A walk of a tree must not make a new directory pass for one.
+//! A walk of a tree must not make a new directory pass for one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

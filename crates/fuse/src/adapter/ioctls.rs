@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::caller::Caller;
 use crate::ioctls::{
     BARRIER, BEGIN_BATCH, BEGIN_RUN, CATCH_UP, COUNT_LOSSES, DEFER_SYNCS, END_BATCH, NEST_RUN,
-    REFRESH, SETTLE_RUN,
+    SETTLE_RUN,
 };
 use crate::kernel_cache::KernelCache;
 use crate::locks::LockWaits;
@@ -26,7 +26,6 @@ pub(crate) struct Ioctls {
     filesystem: Arc<Filesystem>,
     files: Arc<OpenFiles>,
     replay: Arc<Replay>,
-    is_cached: bool,
     pub(crate) waits: LockWaits,
 }
 
@@ -37,7 +36,6 @@ impl Ioctls {
             filesystem: cache.filesystem.clone(),
             files: cache.files.clone(),
             replay: replay.clone(),
-            is_cached: cache.is_cached(),
             waits: LockWaits::default(),
         }
     }
@@ -81,8 +79,6 @@ impl Ioctls {
                 }
                 committed => committed.and(self.filesystem.batches.require_no_loss(handle))?,
             },
-            // Every reply waits for that.
-            REFRESH if self.is_cached => {}
             COUNT_LOSSES => {
                 let count = self.filesystem.batches.count_losses();
                 return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));

@@ -103,7 +103,6 @@ impl Adapter {
                 }
             }
         })?;
-        self.cache.mirror.inherit_lives()?;
         self.cache.files.inherit()?;
         self.reads.calls.inherit()?;
         self.namespace.sightings.inherit()?;

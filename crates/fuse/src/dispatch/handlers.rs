@@ -6,7 +6,6 @@ use tarn_format::Ino;
 use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, NewNode, Result, boxed};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_mirror::is_limbo;
-use tarn_mirror::timing::ATTRIBUTE_LIFE;
 
 use super::Exchange;
 use super::arguments::*;
@@ -14,12 +13,11 @@ use super::heading::Heading;
 use super::replies::{Page, Reply};
 use super::request::{Op, Request};
 use super::table::Effect;
-use crate::caller::{Origin, READ};
+use crate::caller::Origin;
 use crate::files::{Read, Write};
 use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN, CATCH_UP};
 use crate::locks::Locking;
 use crate::losers::Way;
-use crate::permissions::require_opening;
 use crate::write_calls::is_short_piece;
 
 impl<'a> Exchange<'a> {
@@ -47,12 +45,7 @@ impl<'a> Exchange<'a> {
             // Lookups and attributes.
             Op::Lookup { name } => {
                 let dentry = request.dentry(name);
-                let dispatcher = self.scope.get();
-                self.answer(|| async move {
-                    let found = adapter.namespace.lookup(caller, &dentry).await?;
-                    let is_prompt = || !dispatcher.may_hold_lookup();
-                    Ok((adapter.attributes.give_first_life(caller, &found, is_prompt), found))
-                })
+                self.answer(|| async move { adapter.namespace.lookup(caller, &dentry).await })
             }
             Op::Forget { lookups } => {
                 self.scope.get().forget(node, lookups);
@@ -68,14 +61,9 @@ impl<'a> Exchange<'a> {
             Op::GetAttr(handle) => {
                 let stat = move || adapter.attributes.stat(caller, node, handle);
                 let losers = &adapter.losers;
-                let give_life = move |it| (adapter.attributes.give_life(caller, node, &it), it);
                 match handle {
-                    Some(it) => self.answer(|| {
-                        losers.guard(caller, (file, it, Way::Call), stat).map_ok(give_life)
-                    }),
-                    None => self.answer(|| {
-                        stat().and_then(move |it| losers.screen(caller, it)).map_ok(give_life)
-                    }),
+                    Some(it) => self.answer(|| losers.guard(caller, (file, it, Way::Call), stat)),
+                    None => self.answer(|| stat().and_then(move |it| losers.screen(caller, it))),
                 }
             }
             Op::SetAttr(set) => {
@@ -156,7 +144,6 @@ impl<'a> Exchange<'a> {
                         .losers
                         .admit_open(caller, (file, how.flags), channel.catch_up())
                         .await?;
-                    require_opening(&adapter.cache, caller, node, how.access()).await?;
                     let opened = adapter.handles.open(file, how).await;
                     opened.inspect(|opened| adapter.note_opened(opened.handle, id))
                 })
@@ -259,14 +246,9 @@ impl<'a> Exchange<'a> {
 
             // Open directories.
             Op::OpenDir => self.answer(|| async move {
-                require_opening(&adapter.cache, caller, node, READ).await?;
-                if adapter.cache.is_cached() && !caller.is_own() {
-                    // A program that watches a tree lists it, and may send no other request.
-                    adapter.replay.note_kept_attributes(thread, ATTRIBUTE_LIFE);
-                }
                 let claim = adapter.namespace.claim(caller, node).await?;
-                let opened = adapter.listings.open_directory(node, claim, caller).await;
-                opened.inspect(|opened| adapter.note_opened(opened.handle, id))
+                let handle = adapter.listings.open_directory(node, claim).await;
+                handle.inspect(|handle| adapter.note_opened(*handle, id))
             }),
             Op::ReadDir(fuse_read_in { fh, offset, size, .. }) => self.answer(|| async move {
                 let mut page = Page::new(size);

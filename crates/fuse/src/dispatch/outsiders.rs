@@ -125,16 +125,6 @@ impl Dispatcher {
         .await
     }
 
-    /// Whether [`Self::hold`] may hold the reply to the running LOOKUP.
-    pub(super) fn may_hold_lookup(&self) -> bool {
-        Learnt::current().keys.is_some() || Party::current().is_member() && self.is_any_joined()
-    }
-
-    /// Whether a member and an outsider share something through which they can talk with no request.
-    fn is_any_joined(&self) -> bool {
-        self.fifos.is_any_shared() || self.outsiders().share_any_directory()
-    }
-
     async fn mark_after(&self, request: Heading, reply: Option<&Reply>) -> Option<Mark> {
         let is_member = match Party::current() {
             Party::Mount => return None,
@@ -143,7 +133,8 @@ impl Dispatcher {
         };
         let (outsiders, thread) = (self.outsiders(), request.thread);
         let ino = || self.adapter.cache.nodes.ino(request.node);
-        let mut is_joined = is_member && self.is_any_joined();
+        let mut is_joined =
+            is_member && (self.fifos.is_any_shared() || outsiders.share_any_directory());
         match request.effect {
             Effect::Reads if request.fills_pages() && is_member && outsiders.have_open(ino()) => {
                 outsiders.show_bytes(ino());

@@ -8,7 +8,7 @@
 //! thread's last failure. Otherwise a script's commands would each fail the next, for the rest of the outage.
 //!
 //! A call with a path asks for a directory's attributes before it waits for any lock. So a thread that asks for
-//! some, and has sent nothing since the outage began, is only just beginning its call. On a cached mount a listing asks too, but under the lock.
+//! some, and has sent nothing since the outage began, is only just beginning its call.
 //!
 //! The kernel's locks are not fair: a thread that is running takes one ahead of a waiter that has been woken for it.
 //! So a thread whose time has run out begins its next call only once those waiters have run.
@@ -113,32 +113,11 @@ impl Queues {
         {
             return arrival;
         }
+        let since_failure = failures.last_of.get(&request.thread).map(Instant::elapsed);
         drop(failures);
-        self.start_if_queued(request, arrival)
-    }
-
-    fn start_if_queued(&self, request: Heading, arrival: Began) -> Began {
-        let since_failure = self.failures.lock().last_of.get(&request.thread).map(Instant::elapsed);
         // A close may be part of an `exec`, during which a look at its thread would wait for us.
         let age = || (request.effect != Effect::Closes).then(|| request.thread.age())?;
         since_failure.or_else(age).map_or(Began::LONG_AGO, |age| arrival.queued_for(age))
-    }
-
-    /// Has the running `request` share the deadline of one that has just failed, if it is the GETATTR of a listing.
-    pub(super) fn backdate_listing(
-        &self,
-        request: Heading,
-        arrival: Began,
-    ) -> Option<impl Future<Output = ()> + use<>> {
-        let may_be_queued = request.effect == Effect::ShowsAttributes
-            && self.has_failures.load(Ordering::Relaxed)
-            && self.failures.lock().fresh.iter().any(|(_, it)| may_have_awaited(request, *it));
-        let began = may_be_queued.then(|| self.start_if_queued(request, arrival))?;
-        Some(async move {
-            if request.thread.waiting_call().await.is_some_and(|call| call.lists()) {
-                began.make_current();
-            }
-        })
     }
 
     /// The threads whose time has run out over the page that `request` has locked, just after a failure to read it.

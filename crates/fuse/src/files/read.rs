@@ -126,15 +126,12 @@ impl Reads {
             return Ok(bytes);
         }
         let _holding = self.notifier.holding(ino);
-        if access.reads_pages {
-            self.files.get(handle)?.note_reader(thread);
-        }
         self.cache.note_pages_missing(ino, read.bytes());
         self.nodes.note_refilling(ino, read.bytes());
         let fill = async {
             // A fault that fails kills its program, so it does not share another request's deadline.
             if matches!(Began::current(), Some(Began::Since(_)))
-                && !self.cache.can_fail(ino, thread).await
+                && !thread.waiting_call().await.is_some_and(|call| call.sends_pages())
             {
                 self.filesystem.begin_waiting().make_current();
             }
@@ -164,7 +161,7 @@ impl Reads {
         // An earlier write can neither return nor fail while these pages are locked.
         let give_way = async {
             bypass.await_overdue(read.bytes()).await;
-            if self.cache.can_fail(ino, thread).await {
+            if thread.waiting_call().await.is_some_and(|call| call.sends_pages()) {
                 Began::LONG_AGO.make_current();
             }
             pending().await
@@ -184,7 +181,6 @@ impl Reads {
         let size = self.nodes.copy(ino, |copy| copy.least_size());
         let (mut patience, mut has_size_fallen) = (SHRINKING_PATIENCE, false);
         let (mut has_size_risen, mut has_awaited_call) = (false, false);
-        let (reads_pages, mut last_end) = (self.nodes.has_paged_reader(ino), None);
         loop {
             if let Some(calls) = self.files.write_calls(ino) {
                 calls.before_filling(read.bytes()).await;
@@ -220,15 +216,7 @@ impl Reads {
             if bytes.len() < length as usize && !self.cache.mirror.note_short_page(ino, end, mark) {
                 continue;
             }
-            let has_no_false_zeros = match reads_pages && bytes.len() < length as usize {
-                // A `read` copies a page up to the kernel's size, and must not fail for a truncation.
-                true => {
-                    has_size_fallen &= last_end.replace(end) == Some(end);
-                    has_size_fallen || !self.nodes.copy(ino, |copy| copy.may_exceed(end))
-                }
-                false => bytes.len().next_multiple_of(page_size()) >= length as usize,
-            };
-            if has_no_false_zeros {
+            if bytes.len().next_multiple_of(page_size()) >= length as usize {
                 if !self.filesystem.handles.admit_pages(ino, read.bytes(), discards) {
                     self.nodes.note_refilling(ino, read.bytes());
                     continue;

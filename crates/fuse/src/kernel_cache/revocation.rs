@@ -129,16 +129,10 @@ impl KernelCache {
             tokio::select! {
                 biased;
                 outcome = self.outlast_silence_for(caller) => outcome,
-                true = self.can_fail(ino, caller) => Ok(()),
+                true = async { caller.waiting_call().await.is_some_and(|call| call.sends_pages()) } => Ok(()),
             }
         })
         .await
-    }
-
-    /// Whether `caller`, which waits for pages of `ino`, is in a call that reports a failure to read them.
-    pub(crate) async fn can_fail(&self, ino: Ino, caller: Thread) -> bool {
-        let call = caller.waiting_call().await;
-        call.is_some_and(|it| it.sends_pages() || it.reads() && self.nodes.has_paged_reader(ino))
     }
 
     pub(crate) fn withholds_pages(&self) -> bool {

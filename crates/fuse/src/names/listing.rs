@@ -1,6 +1,5 @@
 //! Open directories: the kernel's numeric offsets, over the filesystem's cursor of names.
 
-mod kept;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,9 +15,6 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_mirror::{Claim, Nodes};
 
-use self::kept::Kept;
-use crate::caller::Caller;
-use crate::driver::Mirror;
 use crate::kernel_cache::KernelCache;
 
 const NAMES_PER_FETCH: usize = 512;
@@ -39,8 +35,6 @@ struct Listing {
     /// The positions of the names in the last reply.
     offered: Range<usize>,
     is_complete: bool,
-    /// Whether an heir has been left all of them.
-    is_bequeathed: bool,
     /// The bytes in the names of all listings.
     total_bytes: Arc<AtomicUsize>,
 }
@@ -49,16 +43,6 @@ struct OpenDirectory {
     node: NodeId,
     listing: Arc<tokio::sync::Mutex<Listing>>,
     claim: Option<Claim>,
-    /// Whether the kernel may answer it from the listing that it keeps.
-    is_cached: bool,
-}
-
-/// The answer to an OPENDIR.
-pub(crate) struct OpenedDirectory {
-    pub(crate) handle: Handle,
-    pub(crate) is_cached: bool,
-    /// Whether the kernel may keep the listing that it has.
-    pub(crate) keeps_listing: bool,
 }
 
 /// Answers the requests about open directories.
@@ -66,8 +50,6 @@ pub(crate) struct Listings {
     filesystem: Arc<Filesystem>,
     nodes: Arc<Nodes>,
     notifier: Arc<Notifier>,
-    mirror: Arc<Mirror>,
-    kept: Mutex<Kept>,
     open: Mutex<BTreeMap<Handle, OpenDirectory>>,
     /// What all listings hold in memory.
     listed_bytes: Arc<AtomicUsize>,
@@ -79,8 +61,6 @@ impl Listings {
             filesystem: cache.filesystem.clone(),
             nodes: cache.nodes.clone(),
             notifier: cache.notifier.clone(),
-            mirror: cache.mirror.clone(),
-            kept: Mutex::default(),
             open: Mutex::default(),
             listed_bytes: Arc::default(),
         }
@@ -90,27 +70,20 @@ impl Listings {
         &self,
         node: NodeId,
         claim: Option<Claim>,
-        caller: Caller,
-    ) -> Result<OpenedDirectory> {
+    ) -> Result<Handle> {
         let ino = self.nodes.ino(node);
         let (handle, stat) = self.filesystem.handles.open(ino, OpenMode::default()).await?;
         let new_listing = || self.new_listing(stat.attributes.parent);
-        let kept =
-            (self.nodes.is_cached() && !caller.is_own()).then(|| self.take_kept(node, &stat));
-        let (is_cached, kept) = kept.flatten().map_or((false, None), |kept| (true, kept));
-        // A handle that has no use for the kernel's listing must leave it to the one that has.
-        let keeps_listing = kept.is_some() || !is_cached && self.nodes.is_cached();
-        let listing = kept.unwrap_or_else(|| Arc::new(new_listing().into()));
-        let directory = OpenDirectory { node, listing: listing.clone(), claim, is_cached };
-        self.open.lock().insert(handle, directory);
-        self.record_afresh(handle, &mut *listing.lock().await);
-        Ok(OpenedDirectory { handle, is_cached, keeps_listing })
+        let listing = Arc::new(new_listing().into());
+        self.open.lock().insert(handle, OpenDirectory { node, listing, claim });
+        self.record(handle, &new_listing());
+        Ok(handle)
     }
 
     fn new_listing(&self, parent: Ino) -> Listing {
-        let (names, forgotten, offered, is_complete, is_bequeathed) = Default::default();
+        let (names, forgotten, offered, is_complete) = Default::default();
         let total_bytes = self.listed_bytes.clone();
-        Listing { parent, names, forgotten, offered, is_complete, is_bequeathed, total_bytes }
+        Listing { parent, names, forgotten, offered, is_complete, total_bytes }
     }
 
     /// The nodes through which any directory is open.
@@ -134,8 +107,7 @@ impl Listings {
     ) -> Result<()> {
         let (ino, _holding) = (self.nodes.ino(node), self.notifier.holding(node));
         self.nodes.note_listed(node);
-        let opened = self.open.lock().get(&handle).map(|it| (it.listing.clone(), it.is_cached));
-        let (listing, is_cached) = opened.ok_or(Errno(libc::EBADF))?;
+        let listing = self.open.lock().get(&handle).ok_or(Errno(libc::EBADF))?.listing.clone();
         let listing = &mut *listing.lock().await;
         let passed = (offset as usize).saturating_sub(DOTS);
         if offset == 0 || passed < listing.forgotten {
@@ -169,10 +141,6 @@ impl Listings {
             end = (position as usize + 1).saturating_sub(DOTS);
         }
         listing.offered = passed..end;
-        if is_cached && listing.offered.is_empty() && !listing.may_be_kept() {
-            // The kernel could go through its copy again, lose that, and ask for names that this daemon or its heir lacks.
-            self.mirror.doubt_listing(node);
-        }
         self.record(handle, listing);
         Ok(())
     }
@@ -188,10 +156,7 @@ impl Listings {
     }
 
     pub(crate) async fn release_directory(&self, handle: Handle) {
-        let released = self.open.lock().remove(&handle);
-        if let Some(OpenDirectory { node, listing, is_cached: true, .. }) = released {
-            self.keep(node, listing);
-        }
+        self.open.lock().remove(&handle);
         self.filesystem.succession.estate().remove(Section::Listing, handle.0);
         self.filesystem.handles.release(handle).await;
     }
@@ -219,7 +184,7 @@ impl Listing {
 
     fn rewind(&mut self) {
         self.forget(self.names.len());
-        (self.forgotten, self.is_complete, self.is_bequeathed) = (0, false, false);
+        (self.forgotten, self.is_complete) = (0, false);
     }
 }
 

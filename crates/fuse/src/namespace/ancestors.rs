@@ -2,16 +2,14 @@
 //!
 //! It refuses to move a directory below itself without asking, and goes by the parents that it has. A path confirms only those of
 //! the directories that it passes through (`parents.rs`). So for a rename, all that are above those follow their moves too.
-//!
-//! A cached mount may be sent no GETATTR for that. But the target's LOOKUP always comes, and there such a rename is turned back.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tarn_fs::{Errno, Result};
-use tarn_linux::dentry::{Dentry, NodeId};
-use tarn_linux::threads::{SystemCall, Thread};
+use tarn_fs::Result;
+use tarn_linux::dentry::NodeId;
+use tarn_linux::threads::Thread;
 use tarn_mirror::is_limbo;
 
 use super::Namespace;
@@ -28,62 +26,11 @@ impl Namespace {
         caller: Thread,
         directory: NodeId,
     ) -> Result<()> {
-        if self.cache.is_cached() {
-            self.second_tries.note_check(caller);
-        }
         if self.is_surely_rooted(directory) || !Box::pin(self.may_be_renaming(caller)).await? {
             return Ok(());
         }
         let mut following = Box::pin(self.follow_ancestors(caller, directory));
         Box::pin(self.filesystem.unless_outage_lasts(following.as_mut())).await
-    }
-
-    /// Call this for each LOOKUP by a program. It fails if `dentry` is the target of a rename in which the kernel could see a false loop.
-    pub(super) async fn require_ancestors_followed(
-        &self,
-        caller: Thread,
-        dentry: &Dentry,
-    ) -> Result<()> {
-        let may_loop = || {
-            !self.is_surely_rooted(dentry.directory) || self.nodes.directory_at(dentry).is_some()
-        };
-        match self.cache.is_cached()
-            && may_loop()
-            && Box::pin(self.may_see_loop(caller, dentry)).await
-        {
-            true => {
-                // Nothing says which directory the source is in.
-                self.cache.mirror.end_all_lives();
-                Err(Errno(libc::ESTALE))
-            }
-            false => Ok(()),
-        }
-    }
-
-    /// Whether the kernel has a moved directory above a rename's `target`, or in it.
-    async fn may_see_loop(&self, caller: Thread, target: &Dentry) -> bool {
-        let call = caller.waiting_call().await.filter(SystemCall::renames);
-        let Some(call) = call.filter(|_| !self.second_tries.has_begun(caller)) else {
-            return false;
-        };
-        let mut suspects = Vec::from_iter(
-            self.nodes.lineage(target.directory).skip(1).take_while(|it| !is_limbo(*it)),
-        );
-        match self.nodes.directory_at(target) {
-            // A refusal has the kernel drop the name, with whatever is mounted below it.
-            Some(_) if !call.replaces() => return false,
-            Some(replaced) => suspects
-                .extend(self.nodes.directories_in(&[replaced].into()).into_iter().map(|it| it.1)),
-            None => {}
-        }
-        for node in suspects {
-            let stat = self.filesystem.inodes.stat(self.nodes.ino(node)).await;
-            if stat.is_ok_and(|it| !self.is_in_parent(node, &it)) {
-                let read = move || caller.names_at(call.changed_paths().pop()?.0)?.pop();
-                return self.cache.looks().at(caller, read).await.as_ref() == Some(&target.name);
-            }
-        }
-        false
     }
 
     fn is_surely_rooted(&self, directory: NodeId) -> bool {

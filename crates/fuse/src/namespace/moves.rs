@@ -91,10 +91,6 @@ impl Moves {
                 .is_some_and(|it| it.elapsed() < LOOKUP_PATIENCE)
     }
 
-    pub(super) fn is_any_under_way(&self) -> bool {
-        !self.under_way.lock().is_empty()
-    }
-
     pub(super) fn has_waiting_lookup(&self) -> bool {
         Arc::strong_count(&self.lookups) > 1
     }
@@ -399,9 +395,6 @@ impl Namespace {
             has_ended,
         });
         self.moves.under_way.lock().insert(node, attempt.clone());
-        // Calls in the directory wait for the move, and our own lookup is stopped at the parent's GETATTR.
-        [node, from.parent, parent].into_iter().for_each(|it| self.cache.mirror.end_life(it));
-        self.cache.mirror.doubt_name(&attempt.dentry);
         Some(attempt)
     }
 

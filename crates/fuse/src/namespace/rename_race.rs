@@ -13,9 +13,6 @@
 //! The same goes for a directory, and for any target that is new while the source has gone. But a directory's name may be
 //! cached, and then no sighting shows which lookup this is. Such a rename is refused once, and its second try uses no cache.
 //!
-//! The kernel of a cached mount looks up only the target, if it has kept the source. But a source that has gone is then a doubtful
-//! name, which cannot be withdrawn while the rename has its directory's lock. So each doubtful name counts as a sighting too.
-//!
 //! An unseen caller has no sightings. Its rename must only fail, which `namespace/unseen_renames.rs` sees to.
 
 mod trails;
@@ -32,7 +29,6 @@ use self::trails::Trails;
 use super::Namespace;
 
 /// What to do with a lookup whose caller may be in a rename that another mount has overtaken.
-#[derive(PartialEq, Eq)]
 pub(crate) enum Verdict {
     Answer,
     Refuse,
@@ -96,54 +92,18 @@ impl Sightings {
 impl Namespace {
     /// The file that the kernel has surely found at `dentry`, and locked, for the UNLINK or the RENAME that `thread` has sent.
     pub(crate) fn locked_file(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
-        self.cache.mirror.file_at(dentry, self.sightings.trails.found_at(thread, dentry))
+        self.sightings.trails.found_at(thread, dentry)
     }
 
     /// Judges the lookup of `dentry` by `thread`, which has `found` an inode there.
     pub(super) async fn judge(&self, thread: Thread, dentry: &Dentry, found: &Stat) -> Verdict {
-        let earlier = self.sightings.trails.earlier(thread, dentry);
-        let may_have_kept_source = earlier.is_none() || self.cache.is_cached();
-        let mut verdict = match earlier {
+        match self.sightings.trails.earlier(thread, dentry) {
             Some(source) => Box::pin(self.judge_target(thread, source, dentry, found)).await,
-            None => Verdict::Answer,
-        };
-        if verdict == Verdict::Answer && self.cache.mirror.has_any_doubts() {
-            verdict = Box::pin(self.judge_by_doubtful_names(thread, dentry, found)).await;
-        }
-        if verdict == Verdict::Answer && may_have_kept_source && self.has_moved_to(dentry, found) {
-            verdict = Box::pin(self.judge_moved_directory(thread, dentry)).await;
-        }
-        if verdict == Verdict::Refuse {
-            // A GETATTR then shows that the call has started again.
-            self.cache.mirror.end_life(dentry.directory);
-        }
-        verdict
-    }
-
-    /// Judges a lookup that may be the target of a rename whose source the kernel has kept.
-    async fn judge_by_doubtful_names(
-        &self,
-        thread: Thread,
-        target: &Dentry,
-        found: &Stat,
-    ) -> Verdict {
-        let call = thread.waiting_call().await;
-        // A second try uses no name that the kernel has kept.
-        if call.is_some_and(|it| it.is_surely_no_rename() || self.turned_back.has(thread, it)) {
-            return Verdict::Answer;
-        }
-        let names = self.names_of_exclusive_rename(thread, call).await;
-        let name = names.as_ref().map(|[from, _]| &from[..]);
-        for (source, node) in self.cache.mirror.doubtful_names(found.ino, name) {
-            let file = (!self.nodes.is_directory(node)).then_some(Ino(node.0));
-            if source != *target
-                && let verdict = self.judge_target(thread, (source, file), target, found).await
-                && verdict != Verdict::Answer
-            {
-                return verdict;
+            None if self.has_moved_to(dentry, found) => {
+                Box::pin(self.judge_moved_directory(thread, dentry)).await
             }
+            None => Verdict::Answer,
         }
-        Verdict::Answer
     }
 
     /// Judges a lookup that follows that of `source` at once, as only a rename's does.
@@ -175,11 +135,10 @@ impl Namespace {
         }
         let call = thread.waiting_call().await;
         let names = self.names_of_exclusive_rename(thread, call).await;
-        if let Some((call, [from, to])) = call.zip(names)
-            && from == source.name
-            && to == target.name
-        {
-            let is_in_doubt = source.name == target.name && self.may_be_source(thread, call);
+        if names.is_some_and(|[from, to]| from == source.name && to == target.name) {
+            // This may be the lookup of a later call's source, which must not be hidden.
+            let is_in_doubt =
+                source.name == target.name && self.sightings.trails.is_inherited(thread);
             return if is_in_doubt { Verdict::Refuse } else { Verdict::Hide };
         }
         match call {
@@ -191,17 +150,6 @@ impl Namespace {
             }
             _ => Verdict::Refuse,
         }
-    }
-
-    /// Whether a lookup that seems to be of a rename's target may be of its source, which must not be hidden. The
-    /// sighting may be an earlier call's, if no GETATTR need have come since. If so, the call must be refused.
-    fn may_be_source(&self, thread: Thread, call: SystemCall) -> bool {
-        let is_first_try = self.cache.is_cached() && !self.turned_back.take(thread, call);
-        if is_first_try {
-            self.turned_back.note(thread, call);
-            self.sightings.trails.end(thread);
-        }
-        is_first_try || self.sightings.trails.is_inherited(thread)
     }
 
     /// Whether `found` is a directory that programs know at another place than `dentry`.

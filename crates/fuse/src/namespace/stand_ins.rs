@@ -32,10 +32,6 @@ type FirstTry = (SystemCall, Instant, Option<Names>);
 type Names = Vec<Vec<u8>>;
 
 impl TurnedBack {
-    pub(super) fn note(&self, thread: Thread, call: SystemCall) {
-        self.note_with(thread, call, None);
-    }
-
     fn note_with(&self, thread: Thread, call: SystemCall, path: Option<Names>) {
         let mut calls = self.calls.lock();
         calls.retain(|_, (_, at, _)| at.elapsed() < RESTART_TIME);
@@ -47,11 +43,7 @@ impl TurnedBack {
         self.has(thread, call) && noted.as_ref().zip(path).is_none_or(|(noted, it)| noted == it)
     }
 
-    pub(super) fn take(&self, thread: Thread, call: SystemCall) -> bool {
-        self.has(thread, call) && self.calls.lock().remove(&thread).is_some()
-    }
-
-    pub(super) fn has(&self, thread: Thread, call: SystemCall) -> bool {
+    fn has(&self, thread: Thread, call: SystemCall) -> bool {
         self.calls
             .lock()
             .get(&thread)

@@ -3,8 +3,6 @@
 //! The kernel leaves `O_TRUNC` out of an OPEN. Once it has granted the open, it sends a SETATTR that names no handle, just as
 //! for `truncate`. But `truncate` first checks permissions, by a GETATTR. So a truncation is an open's exactly if its thread
 //! has opened the file since it last asked for that (journal/truncating-opens.md).
-//!
-//! That GETATTR comes on a cached mount too, since a file's attributes have no life while it is open for writing.
 
 use tarn_format::Ino;
 use tarn_fs::Handle;

@@ -35,7 +35,7 @@ pub(crate) struct FileRecord {
     #[n(13)] writer: Option<u32>,
     #[n(15)] is_lmdb_lock_file: Option<bool>,
     #[n(16)] is_in_sandbox: Option<bool>,
-    #[n(23)] reads_pages: Option<bool>,
+    // 23 has been used.
 }
 
 impl FileRecord {
@@ -80,7 +80,6 @@ impl OpenFiles {
             unfinished_unlocks: _,
             // An heir starts them from the value that trusts least.
             has_read_start: _,
-            readers: _,
             open_since: _,
             opened_after: _,
         } = file;
@@ -89,14 +88,12 @@ impl OpenFiles {
             (holders.opener(), holders.user(), holders.last_writer())
         };
         let opening = opened_by.filter(|thread| self.being_opened(*ino, *thread) == Some(handle));
-        let (Access { reads, writes, is_direct, reads_pages }, owners) =
-            (*access, lock_owners.lock());
+        let (Access { reads, writes, is_direct }, owners) = (*access, lock_owners.lock());
         self.estate().put(Section::File, handle.0, || FileRecord {
             ino: *ino,
             reads,
             writes,
             is_direct,
-            reads_pages: Some(reads_pages),
             is_synchronous: *is_synchronous,
             opener: opener.map(|Thread(id)| id),
             user,
@@ -158,8 +155,7 @@ impl OpenFiles {
         record: FileRecord,
     ) -> (Arc<OpenFile>, Vec<OwnerName>) {
         let FileRecord { ino, reads, writes, is_direct, opener, user, .. } = record;
-        let access =
-            Access { reads, writes, is_direct, reads_pages: record.reads_pages == Some(true) };
+        let access = Access { reads, writes, is_direct };
         let mut holders = Holders::new(opener.map(Thread), user, false);
         record.writer.inspect(|id| _ = holders.note_bytes(Thread(*id)));
         let file = Arc::new(OpenFile {

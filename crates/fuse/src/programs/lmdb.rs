@@ -18,7 +18,7 @@ use tarn_fs::{Errno, Handle, LockRequest, Position, Result};
 use crate::kernel_cache::KernelCache;
 
 /// How a lock file starts. Its name does not tell, since a link may give it any.
-pub(super) const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
+const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
 
 /// Treats the lock on the first byte of a database's lock file specially.
 pub(crate) struct Lmdb {

@@ -247,7 +247,7 @@ impl Supervisor {
             Work::Listen(socket) => self.inbound.listen(&socket).await.map(|()| Answer::Done),
             // An outsider's `connect` succeeds from then on, and that is how it waits for a server to be ready.
             Work::ListenAtPath => self.sides.pass().await.map(|()| Answer::GoAhead),
-            Work::Accept => accept::accept(&call, &self.sides, &self.unix).await,
+            Work::Accept => accept::accept(&call, &self.unix).await,
             Work::Signal if signals::stays_inside(&call, &self.sides.keepers.all()) => {
                 Ok(Answer::GoAhead)
             }

@@ -30,8 +30,6 @@ use super::sockets::{Flow, canonical, local_address, on_a_free_port, register, s
 const MOST_HELD: usize = 8 << 20;
 /// What holding a datagram takes besides its bytes.
 const OVERHEAD: usize = 256;
-/// So many of a twin's datagrams are admitted together.
-const MOST_ADMITTED: usize = 16;
 /// No twin closes in an outage, when look-ups must not use up the host's ports, or the keeper's descriptors.
 const MOST_PORTS_FOR_CLIENTS: usize = 2048;
 
@@ -323,35 +321,22 @@ fn send_from(socket: &Socket, ipv6: bool, flow: Flow, payload: &[u8]) -> nix::Re
     }
 }
 
-/// A datagram, or the error that one has met on its way out.
-type Arrival = (Flow, Result<Vec<u8>, Errno>);
-
 async fn receive(sides: Arc<Sides>, twin: Arc<AsyncFd<Socket>>, port: u16) {
-    let either = |twin: &Socket| match take(twin, port, MsgFlags::empty()) {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-            take(twin, port, MsgFlags::MSG_ERRQUEUE)
+    let either = |twin: &Socket| {
+        let deliver = |flags| deliver(&sides, twin, port, flags);
+        match deliver(MsgFlags::empty()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                deliver(MsgFlags::MSG_ERRQUEUE)
+            }
+            // An error is in the queue of errors too, with the address that it is about.
+            _ => Ok(()),
         }
-        // An error is in the queue of errors too, with the address that it is about.
-        taken => Ok(taken.unwrap_or_default()),
     };
-    while let Ok(first) = twin.async_io(Interest::READABLE | Interest::ERROR, either).await {
-        let others = (1..MOST_ADMITTED).map_while(|_| either(twin.get_ref()).ok());
-        let arrivals = Vec::from_iter(first.into_iter().chain(others.flatten()));
-        if sides.admit().await.is_err() {
-            return;
-        }
-        for (flow, arrival) in arrivals {
-            _ = match arrival {
-                Ok(payload) => sides.packets.inject(&Packet::Datagram(flow, &payload)),
-                // The host has learnt the path's limit, and will send the next in fragments.
-                Err(Errno::MSGSIZE) => Ok(()),
-                Err(error) => sides.packets.refuse(&Packet::Datagram(flow.reversed(), &[]), error),
-            };
-        }
-    }
+    while twin.async_io(Interest::READABLE | Interest::ERROR, either).await.is_ok() {}
 }
 
-fn take(twin: &Socket, port: u16, flags: MsgFlags) -> io::Result<Option<Arrival>> {
+/// Brings in a datagram, or an error that one has met on its way out.
+fn deliver(sides: &Sides, twin: &Socket, port: u16, flags: MsgFlags) -> io::Result<()> {
     let (mut payload, mut control) = ([0; 1 << 16], nix::cmsg_space!([u8; 256]));
     let mut parts = [IoSliceMut::new(&mut payload)];
     let message =
@@ -375,7 +360,13 @@ fn take(twin: &Socket, port: u16, flags: MsgFlags) -> io::Result<Option<Arrival>
             _ => {}
         }
     }
-    let (Some(from), Some(local), length) = (peer, local, message.bytes) else { return Ok(None) };
+    let (Some(from), Some(local), length) = (peer, local, message.bytes) else { return Ok(()) };
     let flow = Flow { from, to: (local, port).into() };
-    Ok(Some((flow, error.map_or_else(|| Ok(payload[..length].to_vec()), Err))))
+    _ = match error {
+        None => sides.packets.inject(&Packet::Datagram(flow, &payload[..length])),
+        // The host has learnt the path's limit, and will send the next in fragments.
+        Some(Errno::MSGSIZE) => Ok(()),
+        Some(error) => sides.packets.refuse(&Packet::Datagram(flow.reversed(), &[]), error),
+    };
+    Ok(())
 }

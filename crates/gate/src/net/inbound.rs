@@ -158,7 +158,6 @@ async fn admit(sides: &Sides, peer: SocketAddr, outside: Socket) -> io::Result<(
 
 /// Dials from the peer's own address, so that a server which trusts only loopback is not deceived.
 async fn dial_inside(sides: &Sides, peer: SocketAddr, outside: &Socket) -> io::Result<Socket> {
-    sides.admit().await?;
     let to = canonical(local_address(outside)?);
     let dial_from = |from: SocketAddr| async move {
         let socket = sides.namespace.socket(Domain::for_address(to), Type::STREAM, 0)?;

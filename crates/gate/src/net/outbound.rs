@@ -204,8 +204,7 @@ impl Outbound {
         } else {
             socket.bind(&SocketAddr::new(flow.from.ip(), 0).into())?;
         }
-        let dialled = dial(socket, flow.to).await;
-        self.sides.admit().await.and(dialled)
+        dial(socket, flow.to).await
     }
 
     /// Lets the member's handshake finish. Unless the kernel is very busy, it has by the time the SYN is sent.

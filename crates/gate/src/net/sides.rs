@@ -57,10 +57,6 @@ impl Sides {
         Ok(self.gate.pass().await.map_err(|_| Errno::NETDOWN)?)
     }
 
-    pub(super) async fn admit(&self) -> io::Result<()> {
-        Ok(self.gate.admit().await.map_err(|_| Errno::NETDOWN)?)
-    }
-
     /// A new non-blocking socket on the host, of the same family as `like`.
     pub(super) fn outside(&self, owner: User, like: SocketAddr, kind: Type) -> io::Result<Socket> {
         let make = || Socket::new(Domain::for_address(like), kind.nonblocking(), None);

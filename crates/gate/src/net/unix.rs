@@ -108,7 +108,7 @@ impl UnixSockets {
         loop {
             let (inside, _) = stand_in.accept()?;
             // Any member can connect to an abstract name.
-            if is_relayed(&inside) {
+            if getsockopt(&inside, PeerCredentials)?.pid() as u32 == std::process::id() {
                 tokio::spawn(self.sides.relay(inside, outside, Some([user, peer])));
                 return Ok(());
             }
@@ -186,11 +186,6 @@ impl UnixSockets {
         tokio::spawn(self.sides.relay(keepers, accepted, Some([user, peer])));
         Ok(members)
     }
-}
-
-/// Whether the keeper is at the other end of a member's socket.
-pub(super) fn is_relayed(socket: &Socket) -> bool {
-    getsockopt(socket, PeerCredentials).is_ok_and(|peer| peer.pid() as u32 == std::process::id())
 }
 
 pub(super) fn is_probed(path: &Path) -> bool {

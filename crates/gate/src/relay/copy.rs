@@ -27,17 +27,13 @@ pub(super) enum Stop {
 /// Each is answered once all that had been written inside, when it was sent, has left.
 pub(super) type Flushes = mpsc::UnboundedReceiver<oneshot::Sender<()>>;
 
-/// Reads, has that admitted, and writes.
-pub(super) async fn inward(gate: &Gate, from: &End, to: &End) -> Stop {
+pub(super) async fn inward(from: &End, to: &End) -> Stop {
     loop {
         let read = from.read().await;
-        if gate.admit().await.is_err() {
-            return Stop::Shut;
-        }
         let is_bulk = read.as_ref().is_ok_and(|chunk| chunk.bytes.len() == PIECE_BYTES);
         if let Some(stop) = deliver(read, to).await {
             return stop;
-        } else if is_bulk && let Err(error) = to.splice_from(gate, from).await {
+        } else if is_bulk && let Err(error) = to.splice_from(from).await {
             return Stop::Unwritable(error);
         }
     }

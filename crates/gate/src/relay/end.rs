@@ -314,7 +314,7 @@ fn is_flagged(end: impl AsFd, flags: PollFlags) -> bool {
     poll(&mut [PollFd::new(&end, flags)], Some(&Timespec::default())) == Ok(1)
 }
 
-pub(super) fn register(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+fn register(descriptor: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
     // SAFETY: the descriptor is owned, so it stays open for as long as it is registered.
     Ok(unsafe { AsyncFd::register(descriptor) }?)
 }

@@ -40,7 +40,7 @@ const END_OF_FILE: usize = 1;
 const RESETS: Option<Duration> = Some(Duration::ZERO);
 
 /// Joins two connected stream sockets until both directions have ended. Bytes, an end of file and
-/// a reset go inward once they are admitted, and outward after passing the gate. `has_left` says whether the member has closed its end,
+/// a reset go inward at once, and outward after passing the gate. `has_left` says whether the member has closed its end,
 /// and `members_queue` how much that has yet to hand over.
 ///
 /// Once no member is left, it no longer waits for a peer that never closes. If the peer does not read
@@ -182,7 +182,7 @@ async fn copy_both_ways(
         stop
     });
     let mut inward = pin!(async {
-        let stop = copy::inward(gate, outside, inside).await;
+        let stop = copy::inward(outside, inside).await;
         if let Stop::Ended = stop {
             _ = shutdown(inside, Shutdown::Write);
         }

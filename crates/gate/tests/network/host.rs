@@ -36,29 +36,13 @@ struct Barrier {
     held: bool,
     failed: bool,
     waiting: bool,
-    calls: usize,
-}
-
-type Shared = Arc<(Mutex<Barrier>, Condvar)>;
-
-fn waiter(shared: Shared) -> impl FnMut() -> std::io::Result<()> {
-    move || {
-        let mut barrier = shared.0.lock();
-        barrier.waiting = true;
-        barrier.calls += 1;
-        shared.1.wait_while(&mut barrier, |barrier| barrier.held);
-        barrier.waiting = false;
-        if barrier.failed { Err(std::io::Error::other("lost")) } else { Ok(()) }
-    }
 }
 
 pub(crate) struct Host {
     pub(crate) network: Network,
     pub(crate) runtime: tokio::runtime::Runtime,
     pub(crate) refusals: Arc<Mutex<Vec<PathBuf>>>,
-    barrier: Shared,
-    /// What input waits for.
-    inlet: Shared,
+    barrier: Arc<(Mutex<Barrier>, Condvar)>,
     gate: Gate,
     directory: tempfile::TempDir,
     _turn: Option<MutexGuard<'static, ()>>,
@@ -82,33 +66,30 @@ impl Host {
 
     /// Starts a run on the host that the thread is in. The socket `exempt` in its directory is exempt.
     pub(crate) fn another_run(user: Option<User>) -> Host {
-        Host::start_run(user, false)
-    }
-
-    /// The same for a run whose input can be held.
-    pub(crate) fn another_run_holding_input() -> Host {
-        Host::start_run(None, true)
-    }
-
-    fn start_run(user: Option<User>, holds_input: bool) -> Host {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
             .build()
             .unwrap();
         let directory = tempfile::tempdir().unwrap();
-        let (barrier, inlet) = (Shared::default(), Shared::default());
+        let barrier = Arc::<(Mutex<Barrier>, Condvar)>::default();
         let refusals = Arc::<Mutex<Vec<PathBuf>>>::default();
-        let refused = refusals.clone();
+        let (shared, refused) = (barrier.clone(), refusals.clone());
+        let wait = move || {
+            let mut barrier = shared.0.lock();
+            barrier.waiting = true;
+            shared.1.wait_while(&mut barrier, |barrier| barrier.held);
+            barrier.waiting = false;
+            if barrier.failed { Err(std::io::Error::other("lost")) } else { Ok(()) }
+        };
         let options = NetworkOptions {
             exempt_sockets: vec![directory.path().join("exempt")],
             user,
             on_refusal: Box::new(move |path| refused.lock().push(path.into())),
         };
-        let gate = Gate::new(waiter(barrier.clone()));
-        let gate = if holds_input { gate.holding_input(waiter(inlet.clone())) } else { gate };
+        let gate = runtime.block_on(async { Gate::new(wait) });
         let network = runtime.block_on(Network::start(gate.clone(), options)).unwrap();
-        Host { network, gate, runtime, refusals, barrier, inlet, directory, _turn: None }
+        Host { network, gate, runtime, refusals, barrier, directory, _turn: None }
     }
 
     pub(crate) fn hold(&self) {
@@ -118,20 +99,6 @@ impl Host {
     pub(crate) fn release(&self) {
         self.barrier.0.lock().held = false;
         self.barrier.1.notify_all();
-    }
-
-    /// Does `action` while input is held, and then `check` once something waits to be admitted.
-    pub(crate) fn while_input_waits(&self, action: impl FnOnce(), check: impl FnOnce()) {
-        self.inlet.0.lock().held = true;
-        action();
-        eventually(|| self.inlet.0.lock().waiting);
-        check();
-        self.inlet.0.lock().held = false;
-        self.inlet.1.notify_all();
-    }
-
-    pub(crate) fn admissions(&self) -> usize {
-        self.inlet.0.lock().calls
     }
 
     pub(crate) fn fail(&self) {

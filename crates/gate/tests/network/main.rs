@@ -1,7 +1,6 @@
 //! A run's network, with real programs and a barrier that the test holds. These need root.
 
 mod host;
-mod input;
 mod programs;
 mod signals;
 mod tcp;

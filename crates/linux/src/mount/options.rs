@@ -17,8 +17,6 @@ pub struct MountOptions {
     pub allows_id_maps: bool,
     /// Mount for writing in spite of any [`Lack`].
     pub is_best_effort: bool,
-    /// The kernel may keep attributes, names and pages for as long as the daemon has their leases.
-    pub is_cached: bool,
 }
 
 impl MountOptions {

@@ -46,31 +46,6 @@ pub(super) fn lack_for_inspecting() -> io::Result<Option<Lack>> {
     })
 }
 
-/// The releases of Linux in whose source all that a cached mount relies on has been checked (crates/mirror/README.md).
-const CHECKED_KERNELS: [&str; 2] = ["6.18", "7.3"];
-
-/// Fails unless this kernel may be left to cache.
-pub(super) fn require_for_caching() -> io::Result<()> {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease")?;
-    if !is_checked(&release) {
-        let (release, checked) = (release.trim_end(), CHECKED_KERNELS.join(" and "));
-        return Err(io::Error::other(format!(
-            "--cached is known to be safe only on Linux {checked}, and this is {release}: mount without it"
-        )));
-    }
-    fs::read("/proc/self/stack").map(drop).map_err(|error| {
-        io::Error::other(format!(
-            "--cached needs its callers' stacks, and /proc/self/stack cannot be read ({error}): mount as root on the \
-             host, or without it"
-        ))
-    })
-}
-
-fn is_checked(release: &str) -> bool {
-    let ends_number = |rest: &str| !rest.starts_with(|it: char| it.is_ascii_digit());
-    CHECKED_KERNELS.iter().any(|it| release.strip_prefix(it).is_some_and(ends_number))
-}
-
 impl fmt::Display for Lack {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (blind, deaf) = ("the daemon cannot inspect its callers", "`sync` would save nothing");
@@ -94,14 +69,3 @@ impl fmt::Display for Lack {
 }
 
 impl std::error::Error for Lack {}
-
-#[cfg(test)]
-mod tests {
-    use super::is_checked;
-
-    #[test]
-    fn only_the_checked_releases_may_cache() {
-        assert!(["6.18.7-arch1\n", "7.3.0", "7.3-rc1"].into_iter().all(is_checked));
-        assert!(!["6.1.0", "6.19.2", "7.30.1", "16.18.0"].into_iter().any(is_checked));
-    }
-}

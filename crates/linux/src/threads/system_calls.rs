@@ -87,21 +87,6 @@ impl SystemCall {
             }
     }
 
-    /// Whether it is a `read` or its like.
-    pub fn reads(&self) -> bool {
-        matches!(self.number, SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2)
-    }
-
-    /// Whether it reads a directory's names.
-    pub fn lists(&self) -> bool {
-        match self.number {
-            SYS_getdents64 => self.is_known(),
-            #[cfg(target_arch = "x86_64")]
-            SYS_getdents => self.is_known(),
-            _ => false,
-        }
-    }
-
     /// Whether it is a `rename` or its like.
     pub fn renames(&self) -> bool {
         match self.number {

@@ -75,8 +75,6 @@ impl<D: Driver> Mirror<D> {
     /// Names cannot change during a tenure, so each is checked at most once in each.
     pub async fn confirm_names(&self, thread: Thread, directory: NodeId) -> Result<()> {
         self.owed.note_request(thread, self.observer());
-        self.drop_doubtful_listing(directory).await;
-        self.outlast_doubts(thread, directory).await?;
         let Some(confirmed) = self.nodes.confirmation(directory) else { return Ok(()) };
         let tenure = self.driver.tenure().await?;
         if tenure.is_some() && tenure == confirmed {
@@ -132,7 +130,6 @@ impl<D: Driver> Mirror<D> {
         thread: Thread,
         moves: &[(&Dentry, Option<&Dentry>)],
     ) -> Option<Unsent> {
-        self.carry_lives(moves);
         let moved =
             Vec::from_iter(moves.iter().flat_map(|&(from, to)| {
                 self.names_at(from).into_iter().map(move |name| (name, to))
@@ -179,13 +176,7 @@ impl<D: Driver> Mirror<D> {
     pub fn bar_names(&self, dentries: &[Dentry]) -> impl FnMut() -> Poll<bool> + use<'_, D> {
         *self.barred.lock() = dentries.to_vec();
         let mut names = Vec::from_iter(dentries.iter().flat_map(|at| self.names_at(at)));
-        dentries.iter().for_each(|dentry| self.doubt_name(dentry));
-        let directories = Vec::from_iter(dentries.iter().map(|dentry| dentry.directory));
         move || {
-            // The call that follows needs those directories' locks too.
-            if directories.iter().any(|directory| self.has_doubts(*directory)) {
-                return Poll::Pending;
-            }
             names.retain(|name| name.probe_is_live(self.observer()));
             match names.first() {
                 Some(name) if !name.is_overdue(self.observer()) => Poll::Pending,
@@ -202,9 +193,7 @@ impl<D: Driver> Mirror<D> {
     /// Returns once no name is cached in `directory` or below it, since overlayfs is about to use that.
     pub async fn become_layer(&self, directory: NodeId) {
         if self.nodes.note_layer(directory) {
-            self.doubt_all_names();
             self.driver.after(2 * NAME_LIFE).await;
-            self.outlast_all_doubts().await;
         }
     }
 

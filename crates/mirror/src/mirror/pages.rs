@@ -15,10 +15,6 @@ impl<D: Driver> Mirror<D> {
     /// Returns once no mapping or `splice` could meet a page that is older than `stat`.
     pub async fn drop_old_pages(&self, Stat { ino, attributes }: &Stat) {
         let has_old_pages = self.nodes.with(*ino, |Node { pages, open, .. }| {
-            let is_changed = pages.version.is_some_and(|it| it != attributes.version);
-            if is_changed && pages.end > 0 && self.nodes.is_cached() {
-                pages.changed_at = Some(self.nodes.observer.now());
-            }
             if !pages.has_had_any {
                 pages.renew(attributes);
             }

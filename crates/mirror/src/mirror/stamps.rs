@@ -22,10 +22,6 @@ use crate::timing::{LOOK_INTERVAL, NEWS_PATIENCE};
 impl<D: Driver> Mirror<D> {
     /// Call this before a program's LOOKUP or GETATTR is answered with `stat`.
     pub async fn settle_stamp_before(&self, node: NodeId, stat: &Stat, caller: Option<Thread>) {
-        // A reply that is voided has no life, and the stamp's caller may never send another request about this inode.
-        if self.nodes.is_cached() && self.nodes.unconditional(node, |it| it.may_have_stamp()) {
-            self.look_for_receipts(node);
-        }
         if self.nodes.unconditional(node, |it| it.is_news_to_stamped(&stat.attributes)) {
             // This is rare, and would make every request's future several times as large.
             Box::pin(self.settle_stamp(node, caller)).await;

@@ -6,8 +6,7 @@ use tarn_format::Ino;
 use tarn_linux::dentry::NodeId;
 
 use super::Nodes;
-use crate::file::{Access, Open};
-use crate::timing::RESTING_TIME;
+use crate::file::Access;
 
 impl Nodes {
     /// Notes a request that fills pages, before its bytes are read or written.
@@ -15,7 +14,6 @@ impl Nodes {
         let has_had_pages = self.with(ino, |node| {
             if let Some(open) = &mut node.open {
                 open.is_mapped |= open.reads();
-                open.has_faulted |= open.is_unasked;
             }
             std::mem::replace(&mut node.pages.has_had_any, true)
         });
@@ -42,37 +40,16 @@ impl Nodes {
         self.with(ino, |node| node.pages.version = None);
     }
 
-    /// Whether the file has lately been changed in place, and so may be again while it is being read.
-    pub fn is_being_changed(&self, ino: Ino) -> bool {
-        self.with(ino, |node| node.pages.changed_at)
-            .is_some_and(|at| self.observer.now() < at + RESTING_TIME)
-    }
-
-    /// Whether a handle's `read` calls go through its pages.
-    pub fn has_paged_reader(&self, ino: Ino) -> bool {
-        self.with_open(ino, |open| open.has(|it| it.reads_pages))
-    }
-
     /// Whether the kernel has been given any since it learnt of the file.
     pub fn may_have_pages(&self, ino: Ino) -> bool {
         self.with(ino, |node| node.pages.has_had_any)
     }
 
-    /// Notes a program's GETATTR of a file.
-    pub fn note_asked(&self, ino: Ino) {
-        self.with_open(ino, |open| open.is_unasked = false);
-    }
-
-    /// Whether a program may be using an open file's pages without ever sending a request, other than those of its own code.
-    /// It looks only at files that have had some.
-    ///
-    /// Those that a cached mount has for `read` count only once a mapping has missed them.
+    /// Whether any file that is open for reading, other than to be run, may have pages. It looks only at those that have had some.
     pub fn are_pages_being_read(&self) -> bool {
         let mut paged = self.paged.lock();
         paged.retain(|ino| self.with_open(*ino, |open| open.has(|it| it.reads && !it.executes())));
-        let may_be_in_use =
-            |open: &mut Open| open.has_faulted || open.has(|it| it.reads && it.is_direct);
-        paged.iter().any(|ino| self.with_open(*ino, may_be_in_use))
+        !paged.is_empty()
     }
 
     /// Whether there are pages that a mapping could be showing.
@@ -100,10 +77,7 @@ impl Nodes {
         let has_pages = |ino: &Ino| {
             self.note_stale(*ino);
             self.with(*ino, |node| {
-                if let Some(open) = &mut node.open {
-                    open.staleness.has_lost_pages |= open.is_mapped;
-                    open.is_unasked = true;
-                }
+                node.open.iter_mut().for_each(|it| it.staleness.has_lost_pages |= it.is_mapped);
                 node.pages.has_had_any
             })
         };

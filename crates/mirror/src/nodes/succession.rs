@@ -1,6 +1,6 @@
 //! Leaving the record to an heir, whose kernel holds the same inodes.
 //!
-//! What lasts only a moment is left out: the replies that are on their way, and the names that have a short life. So an heir
+//! What lasts only a moment is left out: the replies that are on their way, and the names that are cached. So an heir
 //! must let [`SUCCESSION_TIME`](crate::timing::SUCCESSION_TIME) pass before it answers.
 
 use std::collections::HashMap;
@@ -17,7 +17,6 @@ use tarn_linux::threads::Thread;
 use super::Nodes;
 use crate::copy::CopyRecord;
 use crate::file::{Open, Writes};
-use crate::lives::{Lives, Name};
 use crate::node::Node;
 
 /// The part of a node's record that is cheap to compare. It changes whenever the rest does.
@@ -127,35 +126,9 @@ impl Nodes {
         });
     }
 
-    /// Records a lasting name. Call it without the lock on the lives, and before the kernel can have the name.
-    pub(crate) fn record_name(
-        &self,
-        directory: NodeId,
-        number: u64,
-        name: &[u8],
-        node: Option<NodeId>,
-    ) {
-        let record = || (ByteVec::from(name.to_vec()), node.map(|NodeId(id)| id));
-        self.settings.estate.put(Section::LastingName, Id(directory.0, number), record);
-    }
-
-    /// Undoes that for `names`.
-    pub(crate) fn erase_names(&self, directory: NodeId, names: &[Name]) {
-        for name in names {
-            self.settings.estate.remove(Section::LastingName, Id(directory.0, name.number));
-        }
-    }
-
-    pub(crate) fn estate(&self) -> &Estate {
-        &self.settings.estate
-    }
-
     /// Records every node, in an estate that has just begun to be kept.
     pub fn bequeath(&self) {
         self.nodes.iter().for_each(|node| self.record(*node.key(), &node));
-        for (directory, it) in self.lives.iter().flat_map(Lives::all_names) {
-            self.record_name(directory, it.number, &it.name, it.node);
-        }
         let main = &mut self.directories.lock().main;
         main.nodes.clone().into_iter().for_each(|(ino, node)| _ = main.insert(ino, node));
     }

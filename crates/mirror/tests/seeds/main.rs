@@ -6,7 +6,6 @@
 //!
 //! `TARN_SEEDS=0..100000` runs other seeds, and a range of one prints all its events.
 
-mod cached;
 mod dcache;
 mod kernel;
 mod machine;
@@ -102,7 +101,7 @@ fn a_seed_repeats_its_events() {
 async fn a_late_release_leaves_the_handles_of_a_node_that_was_forgotten_and_opened_again() {
     let mount = World::mount(0);
     let (nodes, stat) = (&mount.nodes, mount.driver.volume.lock().stat(FILE));
-    let access = Access { reads: true, writes: false, is_direct: false, reads_pages: false };
+    let access = Access { reads: true, writes: false, is_direct: false };
     let look_up_and_open = || {
         nodes.introduce_again(FILE.into(), &stat, nodes.mark());
         nodes.open(FILE, access)
@@ -128,19 +127,15 @@ async fn a_short_read_is_made_again_if_the_file_has_grown_back() {
 }
 
 fn explore(steps: &'static [Step]) {
-    explore_with(SEEDS.chain(RARE_SEEDS), |seed| run(seed, steps));
-}
-
-fn explore_with(usual: impl Iterator<Item = u64>, run: impl Fn(u64) -> Record) {
     let seeds = match std::env::var("TARN_SEEDS") {
         Ok(range) => {
             let (start, end) = range.split_once("..").expect("TARN_SEEDS is a range, such as 7..8");
             Vec::from_iter(start.parse().expect("a number")..end.parse().expect("a number"))
         }
-        Err(_) => usual.collect(),
+        Err(_) => SEEDS.chain(RARE_SEEDS).collect(),
     };
     let failures = Vec::from_iter(seeds.iter().filter_map(|&seed| {
-        let Record { events, failure } = run(seed);
+        let Record { events, failure } = run(seed, steps);
         if seeds.len() == 1 {
             println!("{}", events.join("\n"));
         }

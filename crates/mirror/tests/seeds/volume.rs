@@ -62,7 +62,7 @@ pub(crate) fn revision_of(attributes: &Attributes) -> usize {
     (attributes.changed / CHANGE_INTERVAL) as usize
 }
 
-pub(crate) fn blank(kind: Kind) -> Attributes {
+fn blank(kind: Kind) -> Attributes {
     let (uid, gid, size, allocated, accessed, modified, device, parent, version) =
         Default::default();
     let (mode, links, changed) = (0, 1, 1);

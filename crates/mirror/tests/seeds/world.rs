@@ -60,14 +60,6 @@ pub(crate) struct Record {
     pub(crate) failure: Option<String>,
 }
 
-impl Record {
-    pub(crate) fn log(&mut self, now: Duration, event: String) {
-        if self.failure.is_none() {
-            self.events.push(format!("{:>6} ms  {event}", now.as_millis()));
-        }
-    }
-}
-
 impl World {
     pub(crate) fn mount(seed: u64) -> Mount {
         let machine = Arc::new(Machine::new(seed));
@@ -75,7 +67,6 @@ impl World {
             needs_names: false,
             keeps_last_names: false,
             keeps_name: |_| false,
-            is_cached: false,
             estate: Default::default(),
         };
         let nodes = Arc::new(Nodes::new(settings, machine.clone()));
@@ -90,7 +81,10 @@ impl World {
     }
 
     pub(crate) fn log(&self, event: String) {
-        self.record.lock().log(self.machine.now(), event);
+        let mut record = self.record.lock();
+        if record.failure.is_none() {
+            record.events.push(format!("{:>6} ms  {event}", self.machine.now().as_millis()));
+        }
     }
 
     pub(crate) fn fail(&self, failure: String) {
@@ -173,7 +167,6 @@ impl Driver for World {
                     };
                     self.own_thread(NodeId::ROOT, notify).await
                 }
-                Action::ExpireNames(..) => unreachable!("nothing here lasts"),
                 Action::Prune(_) => unreachable!("nothing here is unlinked"),
             }
         })
@@ -182,10 +175,6 @@ impl Driver for World {
     fn void_replies(&self, _: NodeId) {
         self.log("replies are voided".into());
         self.kernel(Kernel::touch);
-    }
-
-    fn invalidate(&self, _: NodeId) -> bool {
-        unreachable!("nothing here has a life")
     }
 
     fn refresh(&self, node: NodeId, _: Option<Thread>) -> BoxFuture<'_, Refresh> {
@@ -225,20 +214,8 @@ impl Driver for World {
         self.locks.held.lock().get(&thread).copied()
     }
 
-    async fn has_walked_path(&self, thread: Thread) -> bool {
-        self.locks.held.lock().contains_key(&thread)
-    }
-
     async fn has_started_again(&self, thread: Thread) -> bool {
         self.locks.second_tries.lock().contains(&thread)
-    }
-
-    fn lease_left_on(&self, _: &Stat) -> Option<Duration> {
-        None
-    }
-
-    fn has_lease_on_name(&self, _: Ino, _: &[u8], _: Option<Ino>) -> bool {
-        false
     }
 
     fn time_if_runnable(&self, _: Thread) -> Option<Duration> {

@@ -139,10 +139,8 @@ pub(crate) struct Args {
     /// Mount even without root or Linux 6.18; a killed write may then be torn, and sync() save nothing
     #[arg(long)]
     best_effort: bool,
-    // Gains two to three times in a warm `git status` or `rg`. It is off because a stalled mount can then give a program outside a run an
-    // answer that is up to a second old. Turn it on where all work is done in runs. See `journal/cached-mounts.md`.
-    /// Let the kernel answer warm calls; after a stall, a program outside a run may get an answer up to 1 s old
-    #[arg(long, conflicts_with_all = ["read_only", "best_effort"])]
+    /// Always refused, with the reason. A trial for an upgrade gets the old daemon's arguments.
+    #[arg(long, hide = true)]
     cached: bool,
     // Gains figures to alert on; neither gain nor cost was measured. It is off because the port has
     // no authentication, and each mount needs its own. Turn it on where Prometheus collects, at an
@@ -169,7 +167,6 @@ impl Args {
             is_snapshot,
             allows_id_maps,
             is_best_effort: self.best_effort,
-            is_cached: self.cached && !read_only,
         }
     }
 }
@@ -196,7 +193,6 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
             rejoin,
             id_mapped,
             best_effort,
-            cached: args.cached,
             fork_of: args.fork_of.as_ref().map(VolumeUrl::to_string),
         },
         root_options: RootOptions {
@@ -213,6 +209,10 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
 }
 
 pub(crate) fn run(args: Args) -> Result<(), Failure> {
+    if args.cached {
+        return Err(Failure::new("--cached has been withdrawn, since it could lose writes")
+            .hint("Mount without it. A mount that has it must be unmounted first."));
+    }
     if let Some(outcome) = trial::undergo_if_asked() {
         return outcome;
     }
@@ -514,7 +514,7 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     if args.frugal {
         volume.store = volume.store.frugal();
     }
-    let executor = crate::will::executor(mount.will()?, volume.url.clone(), args.cached);
+    let executor = crate::will::executor(mount.will()?, volume.url.clone());
     let address = network.first_address();
     let begin = |parent_url| {
         let mount = (&volume, tarn_host::Network::address(&network));

@@ -93,8 +93,6 @@ pub(crate) fn run(
         );
     }
     let mut command = prepared(1);
-    let is_cached = run.refresh().is_ok_and(|is_cached| is_cached);
-    command.envs((is_cached && !preloading.is_empty()).then_some(preloading::WITHOUT_TABLE));
     join_before_exec(command.env(INSIDE, &device), run.joiner());
     let absolute = |path: &PathBuf| {
         std::path::absolute(path).unwrap_or_else(|error| wrapper.refuse(Failure::at(path, error)))
@@ -146,10 +144,6 @@ impl Barrier for Durability {
         self.0.note_keeper();
     }
 
-    fn refresh(&self) -> io::Result<bool> {
-        self.0.refresh()
-    }
-
     fn settle(&self) -> io::Result<()> {
         self.0.settle()
     }
@@ -198,10 +192,6 @@ fn explain(wrapper: &Wrapper, failure: GateFailure, ungated: impl Fn() -> Comman
         GateFailure::Shut(reason) => fail(
             ended(because(reason).during(format_args!("changes in {} may be lost", wrapper.path.display())))
                 .hint("All that the run had told of is safe. Mount the volume again if need be, and start another."),
-        ),
-        GateFailure::SharedInput(number) => fail(
-            ended(Failure::new(format!("another program was reading the pipe on descriptor {number}, and both got the same bytes")))
-                .hint(format!("On a cached mount, a run shares a pipe only with --pass-fd {number}.")),
         ),
         GateFailure::KeeperDied => fail(ended(Failure::new("the process that held its gate was killed"))),
         GateFailure::Abandoned => fail(

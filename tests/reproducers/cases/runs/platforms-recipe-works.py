@@ -1,4 +1,4 @@
-"""The recipe in docs/platforms.md works under runc and gVisor, on plain and cached mounts, through a killed daemon and two lapses."""
+"""The recipe in docs/platforms.md works under runc and gVisor, through a killed daemon and two lapses."""
 import os
 import re
 import signal
@@ -28,9 +28,9 @@ while True:
 
 
 class Workspace:
-    def __init__(self, rig, number, runtime, is_cached):
+    def __init__(self, rig, number, runtime):
         self.rig, self.port, self.name = rig, 3000 + number, f"ws{number}"
-        self.title = f"{runtime}, {'cached' if is_cached else 'plain'}"
+        self.title = runtime
         self.prepare, self.start, self.enter, self.pause = re.findall(r"```sh\n(.*?)```", PAGE.read_text(), re.DOTALL)[:4]
         self.directory, bundle = rig.home / self.name, rig.home / f"{self.name}.bundle"
         (bundle / "rootfs/usr").mkdir(parents=True), self.directory.mkdir()
@@ -42,7 +42,7 @@ class Workspace:
         self.env = rig.env | {"PATH": f"{rig.home}/bin:{os.environ['PATH']}", "template": f"{rig.url}@v1", "workspace": f"s3://b/{self.name}", "dir": str(self.directory),
                               "bundle": str(bundle), "name": f"{rig.home.suffix[1:]}-{number}".lstrip("_"), "runtime": f"{runtime} --root {rig.home}/{self.name}.state"}
         files = f"--pid-file {self.directory}.pid --log-file {self.directory}.log --cache-dir {self.directory}.cache"
-        prepare = self.prepare.replace(" --cached", "").replace("tarn mount", f"tarn mount {files}{' --cached' * is_cached}")
+        prepare = self.prepare.replace("tarn mount", f"tarn mount {files}")
         assert self.shell(prepare, f"python3 server.py {self.port}", host=rig.host(self.name)).wait(60) == 0
         self.other = rig.mount(f"{self.name}-other", url=self.env["workspace"])
 
@@ -112,8 +112,7 @@ def run(rig):
         (template / name).write_text(text)
     subprocess.run(["chown", "-R", "1000:1000", template], check=True)
     rig.umount("template"), rig.tarn("snapshot", rig.url, "v1", check=True)
-    kinds = [(runtime, is_cached) for runtime in ("runc", "runsc --network=host") for is_cached in (False, True)]
-    workspaces = [Workspace(rig, number, *kind) for number, kind in enumerate(kinds)]
+    workspaces = [Workspace(rig, number, runtime) for number, runtime in enumerate(("runc", "runsc --network=host"))]
     try:
         with ThreadPoolExecutor() as pool:
             list(pool.map(play, workspaces))

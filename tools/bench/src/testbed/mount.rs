@@ -147,7 +147,6 @@ impl Testbed {
             command.arg("--log-file").arg(self.tarn_log());
             adjust(&mut command);
             command.args(self.options.advertise.map(|host| format!("--advertise={host}")));
-            command.args((volume.target == Target::Cached).then_some("--cached"));
             if volume.target != Target::Baseline {
                 command.args(&self.options.mount_flags);
             }

@@ -40,12 +40,7 @@ impl Testbed {
     pub(crate) fn create_volume(&self, target: Target, source: &Path) -> Result<Volume> {
         let name = self.fresh_prefix(target.name());
         let location = match target {
-            Target::Tarn
-            | Target::Batch
-            | Target::Run
-            | Target::Cached
-            | Target::FastLog
-            | Target::Baseline => {
+            Target::Tarn | Target::Batch | Target::Run | Target::FastLog | Target::Baseline => {
                 let url = self.store.url_of(&name);
                 let mut create = self.command(target)?;
                 create.args(["create", &url, "--from"]).arg(source);
@@ -69,7 +64,7 @@ impl Testbed {
     pub(crate) fn copy_volume(&self, original: &Volume, count: usize) -> Result<Vec<Volume>> {
         let target = original.target;
         ensure!(
-            matches!(target, Target::Tarn | Target::Run | Target::Cached | Target::Baseline),
+            matches!(target, Target::Tarn | Target::Run | Target::Baseline),
             "only Tarn's can be copied"
         );
         let names: Vec<_> = (0..count).map(|_| self.fresh_prefix(target.name())).collect();

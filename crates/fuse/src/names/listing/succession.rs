@@ -2,7 +2,6 @@
 //!
 //! An offset is a position among the names that a handle has listed. Counting them again would skip some, if others
 //! have been removed meanwhile. So the heir is left those of the last reply, anywhere in which the next request can begin.
-//! A handle that reads the kernel's copy can be anywhere, so for that one the heir is left all.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -26,26 +25,18 @@ struct ListingRecord {
     /// How many names come before these.
     #[n(3)] forgotten: usize,
     #[n(4)] names: Vec<(ByteVec, Ino, Kind)>,
-    #[n(5)] is_cached: Option<bool>,
+    // 5 has been used.
 }
 
 impl Listings {
-    /// Records a listing that the estate has nothing of under `handle`.
-    pub(super) fn record_afresh(&self, handle: Handle, listing: &mut Listing) {
-        listing.is_bequeathed = false;
-        self.record(handle, listing);
-    }
-
-    pub(super) fn record(&self, handle: Handle, listing: &mut Listing) {
+    pub(super) fn record(&self, handle: Handle, listing: &Listing) {
         let estate = self.filesystem.succession.estate();
-        let open = (estate.is_kept() && !listing.is_bequeathed).then(|| self.open.lock());
+        let open = estate.is_kept().then(|| self.open.lock());
         let Some(directory) = open.as_ref().and_then(|open| open.get(&handle)) else { return };
-        listing.is_bequeathed = directory.is_cached && listing.may_be_kept();
-        let wanted =
-            if listing.is_bequeathed { 0..listing.names.len() } else { listing.offered.clone() };
         // With the name before them, from which to fetch more if they are none.
-        let end = wanted.end.saturating_sub(listing.forgotten).min(listing.names.len());
-        let start = wanted.start.saturating_sub(listing.forgotten).min(end).saturating_sub(1);
+        let end = listing.offered.end.saturating_sub(listing.forgotten).min(listing.names.len());
+        let start =
+            listing.offered.start.saturating_sub(listing.forgotten).min(end).saturating_sub(1);
         let names = listing.names.range(start..end);
         estate.put(Section::Listing, handle.0, || ListingRecord {
             node: directory.node.0,
@@ -53,7 +44,6 @@ impl Listings {
             parent: listing.parent,
             forgotten: if end == 0 { 0 } else { listing.forgotten + start },
             names: names.map(|line| (line.name.clone().into(), line.ino, line.kind)).collect(),
-            is_cached: Some(directory.is_cached),
         });
     }
 
@@ -63,7 +53,7 @@ impl Listings {
             self.open.lock().iter().map(|(handle, it)| (*handle, it.listing.clone())),
         );
         for (handle, listing) in open {
-            self.record_afresh(handle, &mut *listing.lock().await);
+            self.record(handle, &*listing.lock().await);
         }
     }
 
@@ -74,7 +64,7 @@ impl Listings {
         let claimed = claimed.map(|(Id(handle, _), record)| (Handle(*handle), NodeId(record.node)));
         let mut claims = namespace.inherit_claims(claimed.collect());
         for (Id(handle, _), record) in records {
-            let ListingRecord { node, parent, forgotten, names, is_cached, .. } = record;
+            let ListingRecord { node, parent, forgotten, names, .. } = record;
             let line = |(name, ino, kind): (ByteVec, _, _)| Listed { name: name.into(), ino, kind };
             let mut listing = self.new_listing(parent);
             (listing.forgotten, listing.names) = (forgotten, names.into_iter().map(line).collect());
@@ -83,11 +73,7 @@ impl Listings {
                 .fetch_add(listing.names.iter().map(bytes_in).sum(), Ordering::Relaxed);
             let (node, listing) = (NodeId(node), Arc::new(listing.into()));
             let claim = claims.remove(&Handle(handle));
-            let is_cached = is_cached == Some(true);
-            is_cached.then(|| self.note_inherited_user(node));
-            self.open
-                .lock()
-                .insert(Handle(handle), OpenDirectory { node, listing, claim, is_cached });
+            self.open.lock().insert(Handle(handle), OpenDirectory { node, listing, claim });
         }
         Ok(())
     }

@@ -43,7 +43,7 @@ struct Trail {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Refused,
-    /// Any other request shows that. A cached mount may send only the lookups of its paths.
+    /// Any other request shows that.
     Restarted,
     Answered,
 }

@@ -11,10 +11,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::net::call::{Answer, Call, SIGNAL_POLL};
-use crate::net::sides::Sides;
-use crate::net::unix::{UnixSockets, is_relayed};
+use crate::net::unix::UnixSockets;
 
-pub(super) async fn accept(call: &Call, sides: &Sides, unix: &UnixSockets) -> io::Result<Answer> {
+pub(super) async fn accept(call: &Call, unix: &UnixSockets) -> io::Result<Answer> {
     let [_, address_at, length_at, flags, ..] = call.arguments();
     let flags = if call.number() == libc::SYS_accept4 { flags as i32 } else { 0 };
     let (began, first) = (Instant::now(), fstat(call.socket()?)?.st_ino);
@@ -26,11 +25,7 @@ pub(super) async fn accept(call: &Call, sides: &Sides, unix: &UnixSockets) -> io
         }
         let reserve = |placeholder: &_| call.give(placeholder, None, flags & libc::SOCK_CLOEXEC);
         if let Some((number, client)) = unix.accept(&listener, call.user()?, reserve)? {
-            drop(listener);
             let (socket, peer) = client.unzip();
-            if socket.as_ref().is_none_or(is_relayed) {
-                sides.admit().await?;
-            }
             if let Some(socket) = socket {
                 socket.set_nonblocking(flags & libc::SOCK_NONBLOCK != 0)?;
                 call.give(&socket, Some(number), flags & libc::SOCK_CLOEXEC)?;

@@ -48,9 +48,7 @@ async fn connect(supervisor: &Supervisor, call: &Call, path: &Path) -> io::Resul
     loop {
         let (caller, to) = (call.clone(), path.to_owned());
         let waits = blocks && limit.is_none_or(|limit| began.elapsed() < limit);
-        let dialled = tokio::task::spawn_blocking(move || guise::dial(&caller, &to)).await?;
-        sides.admit().await?;
-        match dialled {
+        match tokio::task::spawn_blocking(move || guise::dial(&caller, &to)).await? {
             Ok(Some(outside)) => {
                 return unix
                     .join(&call.socket()?, call.user()?, outside)

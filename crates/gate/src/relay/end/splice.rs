@@ -7,13 +7,12 @@ use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice
 use tokio::io::Interest;
 
 use super::End;
-use crate::gate::Gate;
 
 const PIPE_BYTES: usize = 1 << 20;
 
 impl End {
     /// Writes all that `from` has ready, if it can do so without copying. The next read of `from` tells of any end or reset.
-    pub(crate) async fn splice_from(&self, gate: &Gate, from: &End) -> io::Result<()> {
+    pub(crate) async fn splice_from(&self, from: &End) -> io::Result<()> {
         // No flag keeps `splice` from waiting for a blocking socket, as an inherited one may be.
         let may_block = |end| !fcntl_getfl(end).is_ok_and(|flags| flags.contains(OFlags::NONBLOCK));
         // An end that keeps its last byte has already handed that on, and counts all that it hands on.
@@ -26,7 +25,6 @@ impl End {
         {
             let taken = splice(from, None, &inlet, None, PIPE_BYTES, SpliceFlags::NONBLOCK);
             let Ok(mut left @ 1..) = from.note_reset(taken) else { return Ok(()) };
-            gate.admit().await.map_err(|_| io::ErrorKind::ConnectionAborted)?;
             while left > 0 {
                 let give = |_: &_| {
                     self.note_reset(splice(&outlet, None, self, None, left, SpliceFlags::NONBLOCK))

@@ -89,12 +89,7 @@ impl Caller {
 
     /// Opens and maps the file, and touches its pages for a while.
     pub(crate) async fn map(&self) {
-        let access = Access {
-            reads: true,
-            writes: self.machine.below(2) == 0,
-            is_direct: true,
-            reads_pages: false,
-        };
+        let access = Access { reads: true, writes: self.machine.below(2) == 0, is_direct: true };
         let revision = self.revision_due();
         let (_, Ok(since)) = self.ask("OPEN", daemon::open(&self.mount, self.thread, access)).await
         else {

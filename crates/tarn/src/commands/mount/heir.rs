@@ -30,7 +30,7 @@ pub(super) async fn prepare(args: &Args, deposit: Deposit) -> Result<Prepared, F
     let options = args.mount_options(&volume);
     let (twins, parking) = scratch_files(cache_dir.as_deref(), &options);
     let connection = (device, deposit, vigil);
-    let mount = Mount::inherit(particulars.identity(), connection, &estate, options, twins)?;
+    let mount = Mount::inherit(particulars.identity(), connection, options, twins)?;
     let sockets = (bequest.take(PORT)?, bequest.take(PRESENCE)?);
     let pid_file = particulars.pid_file().map(PidFile);
     // Heirs may go on failing for minutes, and scripts must be able to stop them.
