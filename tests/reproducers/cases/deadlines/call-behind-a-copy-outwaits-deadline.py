@@ -4,6 +4,8 @@ import os
 import threading
 import time
 
+from rig import may_fail
+
 TIMEOUT = 120
 CUT, BOUND = 50, 45
 
@@ -16,7 +18,7 @@ def run(rig):
     os.fstat(source), os.fstat(target)
     rig.cut("a")  # Its read lease answers all that comes first, so it is the copy itself that waits.
     threading.Timer(CUT, rig.heal, ["a"]).start()
-    threading.Thread(target=os.copy_file_range, args=[source, target, 100, 5_000_000, 0]).start()
+    threading.Thread(target=may_fail(os.copy_file_range), args=[source, target, 100, 5_000_000, 0]).start()
     time.sleep(0.2)
     began = time.monotonic()
     with contextlib.suppress(OSError):

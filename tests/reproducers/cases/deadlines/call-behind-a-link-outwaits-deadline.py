@@ -5,6 +5,8 @@ import sys
 import threading
 import time
 
+from rig import may_fail
+
 TIMEOUT, CUT, BOUND = 120, 50, 45
 IS_MADE_ANEW = True
 CHANGE_MODE = """import os, sys, time
@@ -29,7 +31,7 @@ def run(rig):
     changer.stdout.readline()
     may_store.clear()
     os.unlink(a / "current")
-    threading.Thread(target=os.link, args=[a / "file", a / ("current" if IS_MADE_ANEW else "other")]).start()
+    threading.Thread(target=may_fail(os.link), args=[a / "file", a / ("current" if IS_MADE_ANEW else "other")]).start()
     time.sleep(0.2)
     changer.stdin.write(b"\n"), time.sleep(0.1)
     rig.cut("a")

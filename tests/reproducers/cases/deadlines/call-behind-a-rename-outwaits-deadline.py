@@ -5,6 +5,8 @@ import sys
 import threading
 import time
 
+from rig import may_fail
+
 TIMEOUT, CUT, BOUND = 120, 50, 45
 CHANGE_MODE = """import os, sys, time
 file = os.open(sys.argv[1], os.O_RDONLY)
@@ -28,7 +30,7 @@ def run(rig):
     changer = subprocess.Popen([sys.executable, "-c", CHANGE_MODE, a / "file"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     changer.stdout.readline()
     may_store.clear()
-    threading.Thread(target=os.rename, args=[a / "file", a / "current"]).start()
+    threading.Thread(target=may_fail(os.rename), args=[a / "file", a / "current"]).start()
     time.sleep(0.2)
     changer.stdin.write(b"\n"), time.sleep(0.1)
     rig.cut("a")

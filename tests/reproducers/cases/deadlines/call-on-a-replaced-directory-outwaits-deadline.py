@@ -4,6 +4,8 @@ import os
 import threading
 import time
 
+from rig import may_fail
+
 TIMEOUT = 120
 CUT, BOUND = 50, 45
 
@@ -16,7 +18,7 @@ def run(rig):
     os.listdir(a)
     rig.cut("a")  # Its read lease answers the lookup, so it is the rename itself that waits.
     threading.Timer(CUT, rig.heal, ["a"]).start()
-    threading.Thread(target=os.rename, args=[a / "new", a / "old"]).start()
+    threading.Thread(target=may_fail(os.rename), args=[a / "new", a / "old"]).start()
     time.sleep(0.2)
     began = time.monotonic()
     with contextlib.suppress(OSError):

@@ -6,6 +6,8 @@ import os
 import threading
 import time
 
+from rig import may_fail
+
 TIMEOUT, OUTAGE = 120, 55
 
 
@@ -24,7 +26,7 @@ def run(rig):
 
     rig.control(down=True)
     time.sleep(3)
-    threading.Thread(target=os.write, args=(os.memfd_create("sink"), pages)).start()
+    threading.Thread(target=may_fail(os.write), args=(os.memfd_create("sink"), pages)).start()
     time.sleep(1)
     changing, unlocking = threading.Thread(target=change_mode), threading.Thread(target=fcntl.flock, args=(file, fcntl.LOCK_UN))
     changing.start(), unlocking.start()

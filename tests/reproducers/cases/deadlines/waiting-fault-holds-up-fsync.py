@@ -5,6 +5,8 @@ import os
 import threading
 import time
 
+from rig import may_fail
+
 TIMEOUT, OUTAGE = 120, 55
 
 
@@ -25,7 +27,7 @@ def run(rig):
     syncing = threading.Thread(target=sync)
     syncing.start()
     time.sleep(3)
-    threading.Thread(target=os.write, args=(os.memfd_create("sink"), pages)).start()
+    threading.Thread(target=may_fail(os.write), args=(os.memfd_create("sink"), pages)).start()
     syncing.join(OUTAGE - 3)
     rig.expect(not syncing.is_alive(), f"fsync is still waiting after {OUTAGE} s")
     rig.control(down=False)

@@ -6,6 +6,7 @@ import threading
 import time
 
 from late_mappings import SIZE, first_byte, hold_uploads, store
+from rig import may_fail
 
 
 def run(rig):
@@ -26,7 +27,7 @@ def run(rig):
         def unmap_and_stamp():
             unmap()
             for number in range(waiters):
-                threading.Thread(target=stamp, args=[a / f"{name}.{number}"], daemon=True).start()
+                threading.Thread(target=may_fail(stamp), args=[a / f"{name}.{number}"], daemon=True).start()
 
         threading.Thread(target=unmap_and_stamp, daemon=True).start()
         end = time.monotonic() + 12
