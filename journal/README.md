@@ -193,7 +193,8 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How does a purge outlast late PUTs?](late-puts.md) | The head says when one last went unanswered, and the purge waits until its signature has expired. |
 | [How is a copied or restored prefix made safe?](copied-prefixes.md) | The head lists where the store was probed, and the terms that have led to it. |
 | [What does Azure need?](azure.md) | The same backend, with its own settings and its own check of each reply. |
-| [How is a fork's work brought back?](merging.md) | Paths are merged through the mount by exchange, against the fork's pin and a record of digests. |
+| [How is a fork's work brought back?](merging.md) | **Partly replaced.** Paths are merged through the mount, against the fork's pin and a record of digests. |
+| [How does a merge lose nothing?](safe-merges.md) | A base is known or there is a conflict, and the daemon makes each replacement conditional. |
 | [How can a volume go back to any recent moment?](history.md) | The head keeps the manifests that it replaces, and what they need is not yet garbage. |
 | [How is a quota counted when nobody asks before writing?](quotas.md) | Each seat tallies its own changes, in the batch that makes them. |
 | [How are a volume's requests capped without failing a call?](request-cap.md) | Calls wait before they begin, for a debt that the steward adds up. |

@@ -1,11 +1,14 @@
 //! What a fork keeps for the sake of merges: how it began, and what has been merged since.
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::CONTENT_BYTES_MAX;
-use crate::{Damaged, Epoch, ForkId, Framing, Identity, Ino, Kind};
+use crate::{Damaged, Epoch, ForkId, Framing, Identity, Ino, Kind, Term, tagged};
+
+const UNDECODABLE: Damaged = Damaged("it does not decode");
 
 /// A BLAKE3 hash.
 pub type Digest = [u8; 32];
@@ -20,25 +23,78 @@ pub enum MergeKey {
 }
 
 /// What one volume has merged into another.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MergeRecord {
-    /// As in the target's head then. If that has changed, any of the merges may have been undone.
-    pub rolled_back_in: Option<Epoch>,
+    /// Of the source and of the target. Release 0.2.0 stores none, and no [`Standing`].
+    pub positions: Option<[Position; 2]>,
     /// From the volume's root, and in order.
     pub paths: Vec<(Vec<u8>, MergedPath)>,
+}
+
+/// How far a volume's history had come. If its head no longer follows from that, any merge may have been undone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Position {
+    /// As in its head.
+    #[n(0)] pub rolled_back_in: Option<Epoch>,
+    /// The last in its head.
+    #[n(1)] pub term: Option<Term>,
 }
 
 /// What the source had at one path. Each version is `None` if it had nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MergedPath {
-    /// The version that was last merged. The one that the fork began with may be left out.
+    /// The version that was last merged, if any has been.
     pub merged: Option<Option<InodeSummary>>,
     /// Later versions, which may or may not have reached the target.
     pub offered: Vec<Option<InodeSummary>>,
+    /// It is stored after all the paths, where release 0.2.0 does not look.
+    #[serde(skip)]
+    pub standing: Standing,
+}
+
+/// When a path was merged, and whether that still counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Standing {
     /// The number of the merge that set `merged`. Two volumes count their merges together, whichever is the source.
-    pub merged_in: u64,
+    #[n(0)] pub merged_in: u64,
     /// That of the last which added to `offered`.
-    pub offered_in: u64,
+    #[n(1)] pub offered_in: u64,
+    /// Whether the two may have parted from `merged`, or agreed on another version, in a way that no record shows.
+    #[n(2)] pub is_doubted: bool,
+    /// A digest of what the records with other volumes then said of the path, or 0 if they said nothing.
+    #[n(3)] pub heeded: u64,
+}
+
+/// The first part of a stored record.
+type Versions = (Option<Epoch>, Vec<(Vec<u8>, MergedPath)>);
+
+impl MergeRecord {
+    /// The stored form of the record with this name.
+    pub fn encode(&self, key: MergeKey, framing: &Framing) -> Bytes {
+        let positions = self.positions.unwrap_or_default();
+        let standings = Vec::from_iter(self.paths.iter().map(|(_, it)| it.standing));
+        let rest = tagged::encode(&(positions, standings));
+        key.encode(framing, &((positions[1].rolled_back_in, &self.paths), rest))
+    }
+
+    /// The record with this stored form.
+    pub fn decode(key: MergeKey, framing: &Framing, bytes: &[u8]) -> Result<Self, Damaged> {
+        let content = key.content(framing, bytes)?;
+        let ((_, mut paths), rest): (Versions, _) =
+            postcard::take_from_bytes(&content).map_err(|_| UNDECODABLE)?;
+        if rest.is_empty() {
+            return Ok(Self { positions: None, paths });
+        }
+        let (positions, standings): (_, Vec<Standing>) =
+            postcard::from_bytes(rest).ok().and_then(tagged::decode).ok_or(UNDECODABLE)?;
+        if standings.len() != paths.len() {
+            return Err(UNDECODABLE);
+        }
+        paths.iter_mut().zip(standings).for_each(|((_, it), standing)| it.standing = standing);
+        Ok(Self { positions: Some(positions), paths })
+    }
 }
 
 /// Enough of one of the source's inodes to recognise it, or a copy of it, when its bytes have gone.
@@ -59,9 +115,12 @@ pub struct InodeSummary {
 }
 
 impl MergeKey {
+    /// What every such key begins with.
+    pub const PREFIX: &str = "merge/";
+
     /// The inverse of `Display`; `None` for any other key.
     pub fn parse(key: &str) -> Option<Self> {
-        let (first, second) = key.strip_prefix("merge/")?.split_once('-')?;
+        let (first, second) = key.strip_prefix(Self::PREFIX)?.split_once('-')?;
         let id = |text| u64::from_str_radix(text, 16).ok().map(ForkId);
         let parsed = match second {
             "start" => Self::Start(id(first)?),
@@ -91,13 +150,16 @@ impl MergeKey {
         framing: &Framing,
         bytes: &[u8],
     ) -> Result<T, Damaged> {
-        let undecodable = |_| Damaged("it does not decode");
-        let frames: Vec<Bytes> = postcard::from_bytes(bytes).map_err(undecodable)?;
+        postcard::from_bytes(&self.content(framing, bytes)?).map_err(|_| UNDECODABLE)
+    }
+
+    fn content(self, framing: &Framing, bytes: &[u8]) -> Result<Vec<u8>, Damaged> {
+        let frames: Vec<Bytes> = postcard::from_bytes(bytes).map_err(|_| UNDECODABLE)?;
         let mut content = Vec::new();
         for (number, stored) in frames.iter().enumerate() {
             content.extend_from_slice(&framing.decode(self.identity(number), stored)?);
         }
-        postcard::from_bytes(&content).map_err(undecodable)
+        Ok(content)
     }
 }
 

@@ -2,8 +2,9 @@
 
 mod preparing;
 pub(crate) mod rename;
+mod stamps;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tarn_coordination::{Life, Stake, Tenure, Transaction};
@@ -52,6 +53,7 @@ pub struct Names {
     commits: Arc<Commits>,
     rebuildable: Arc<Rebuildable>,
     preparing: Preparing,
+    stamp_key: OnceLock<u64>,
     /// What an heir must know of the latest.
     pub makings: Makings,
 }
@@ -64,7 +66,8 @@ impl Names {
         rebuildable: Arc<Rebuildable>,
     ) -> Self {
         let makings = Makings::new(context.open.estate.clone());
-        Self { context, quotas, commits, rebuildable, preparing: Preparing::default(), makings }
+        let (preparing, stamp_key) = Default::default();
+        Self { context, quotas, commits, rebuildable, preparing, stamp_key, makings }
     }
 
     /// What `name` refers to in `parent`.

@@ -168,6 +168,11 @@ fn require_room(transaction: &mut Transaction<'_>, key: &Key, value: &Bytes) -> 
     require(fits, libc::ENOSPC)
 }
 
+/// All of an inode's extended attributes.
+pub(crate) fn all(transaction: &mut Transaction<'_>, ino: Ino) -> Result<Vec<(Key, Bytes)>> {
+    scan(transaction, ino, LISTED_MAX)
+}
+
 /// At least the first `limit` of the attributes that programs have set, which marks are not.
 fn scan(transaction: &mut Transaction<'_>, ino: Ino, limit: usize) -> Result<Vec<(Key, Bytes)>> {
     let mut found = transaction.scan(&Key::family(ino, Part::Xattr(b"")), limit + MARKS_MAX)?;

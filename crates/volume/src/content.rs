@@ -47,6 +47,11 @@ impl Shape {
         let target = inode.target.clone().unwrap_or_default();
         Ok(Self { kind, mode, uid, gid, size, target, xattrs })
     }
+
+    /// Whether it is of a directory whose owner lacks some right to it, and so can neither move nor empty it.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.kind == Kind::Directory && self.mode & 0o700 != 0o700
+    }
 }
 
 /// Whether an extended attribute means anything in a copy of its inode. A mark names an inode of its own volume. A list

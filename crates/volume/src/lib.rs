@@ -69,7 +69,9 @@ pub use losses::list_losses;
 pub use merge::{Exclusions, Merge, Merged, Side, merge};
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};
 pub use problem::Problem;
-pub use purge::{Outset, check_purged, pass_epochs_of, release_dead_pins, sweep_old_logs};
+pub use purge::{
+    Outset, check_purged, forget_merges, pass_epochs_of, release_dead_pins, sweep_old_logs,
+};
 pub use recovery::{Stalled, recover};
 pub use rekey::{NewKey, rekey};
 pub use restore::{Existing, Restored, restore};

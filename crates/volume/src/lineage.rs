@@ -53,10 +53,11 @@ impl Lineage {
         self.members.iter().rfind(|it| !is_snapshot(it)).unwrap_or(&self.members[0])
     }
 
-    /// If it is or descends from `ancestor`, the forks that lead from there to it.
-    pub(crate) fn descent_from(&self, ancestor: &Ancestor) -> Option<Vec<&Ancestor>> {
-        let later = &self.members[self.position_of(ancestor)? + 1..];
-        Some(later.iter().filter(|it| !is_snapshot(it)).collect())
+    /// The forks that lead to it from the last ancestor that it has in common with `other`.
+    pub(crate) fn apart_from(&self, other: &Self) -> Vec<&Ancestor> {
+        let parting = self.members.iter().rposition(|it| other.position_of(it).is_some());
+        let later = &self.members[parting.map_or(0, |it| it + 1)..];
+        later.iter().filter(|it| !is_snapshot(it)).collect()
     }
 
     /// A copy of a prefix has its original's id, and has gone its own way since.

@@ -6,13 +6,16 @@
 //! 1. Read what the [`source`] has changed, and look at those [`rows`] in the [`target`].
 //! 2. [`Decide`](decision) which of them to take, and stop here at a conflict.
 //! 3. Make [`copies`] in a private directory, and note in the [`record`] that they are on their way.
-//! 4. Exchange them for what is there, and give back anything that has been saved meanwhile: see [`steps`].
+//! 4. Put them in place, wherever nothing has been saved meanwhile: see [`steps`] and [`dates`].
 //! 5. Note what has been merged. For those paths, that is the base of the next merge, in either direction.
 
 mod copies;
+mod databases;
+mod dates;
 mod decision;
 mod directories;
 mod exclusions;
+mod pair;
 mod record;
 mod rows;
 mod source;
@@ -23,11 +26,11 @@ mod versions;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 
-use futures::future::{Either, join, select, try_join, try_join3};
+use futures::future::{Either, join, select, try_join4};
 use tarn_chunks::ReadError;
 use tarn_store::Store;
 
@@ -37,16 +40,15 @@ use self::directories::When;
 pub use self::exclusions::Exclusions;
 use self::exclusions::SCRATCH_PREFIX;
 use self::record::Record;
-use self::rows::Verdict;
+use self::rows::{Survey, Verdict};
 use self::source::Source;
-use self::steps::{Fate, Steps};
+use self::steps::{Private, Stamps, Steps};
 use self::target::Tree;
 use self::versions::Versions;
 use crate::error::At;
 use crate::restore::scratch::{self, Scratch};
 use crate::restore::{unless_ended, witness};
-use crate::state::State;
-use crate::stored_view::{Attempts, current_head};
+use crate::stored_view::Attempts;
 use crate::{Difference, OnProgress, VolumeError};
 
 /// What to merge, and where to.
@@ -76,8 +78,6 @@ pub struct Merged {
     pub conflicts: Vec<(PathBuf, Option<Side>)>,
     /// The paths that were changed in the target during the merge, and have not been merged.
     pub overtaken: Vec<PathBuf>,
-    /// Where saves have been put that could not have their own names back, since those have been saved to as well.
-    pub set_aside: Vec<PathBuf>,
     /// The fork's files that have been left out, since their first writes are not yet saved, or were lost.
     pub unsaved: Vec<PathBuf>,
     /// The paths that could not be put in place.
@@ -96,20 +96,13 @@ pub async fn merge(
     on_progress: OnProgress<'_>,
 ) -> Result<Merged, VolumeError> {
     let tree = Tree::open(merge.directory)?;
-    let (mut stop, mut attempts, mut set_aside) = (pin!(stop), Attempts::default(), Vec::new());
+    let (mut stop, mut attempts) = (pin!(stop), Attempts::default());
     loop {
-        let attempt = async {
-            let job = merge.prepare(&tree, &mut set_aside).await?;
-            job.run(stop.as_mut(), on_progress).await
-        };
+        let attempt = async { merge.prepare(&tree).await?.run(stop.as_mut(), on_progress).await };
         // Nothing of the fork is read once anything has been put in place.
         match attempt.await {
             Err(VolumeError::Read(ReadError::Missing(object))) if attempts.is_news(object)? => {}
-            Err(error) => return Err(error),
-            Ok(mut merged) => {
-                merged.set_aside.extend(set_aside);
-                return Ok(merged);
-            }
+            outcome => return outcome,
         }
     }
 }
@@ -124,30 +117,22 @@ struct Job<'a> {
 }
 
 impl<'a> Merge<'a> {
-    /// It first settles what the caller's killed merges have left.
-    async fn prepare(
-        &'a self,
-        tree: &'a Tree,
-        set_aside: &mut Vec<PathBuf>,
-    ) -> Result<Job<'a>, VolumeError> {
-        let (theirs, head) = try_join(State::take(self.source), current_head(self.target)).await?;
-        let (mut source, record) = Source::open(theirs, (self.target, &head)).await?;
-        // A source that was older than the record would seem to have taken back what has been merged since.
-        if !record.is_empty() {
-            (source, _) =
-                Source::open(State::take(self.source).await?, (self.target, &head)).await?;
-        }
-        let (bases, changed) = (record.bases(&source.theirs), source.changed().await?);
-        let rows = rows::read(&source, &bases, changed, self.subtree, self.exclusions).await?;
+    /// It first removes what the caller's killed merges have left.
+    async fn prepare(&'a self, tree: &'a Tree) -> Result<Job<'a>, VolumeError> {
+        let (source, record) = Source::open(self.source, self.target).await?;
         if !self.is_dry_run {
             for kept in scratch::clear_abandoned(tree.root(), SCRATCH_PREFIX) {
-                let steps = Steps::left_in(tree, &kept.directory, nonce_of(&kept.scratch))?;
-                set_aside.extend(steps.settle().await?.into_iter().filter_map(Fate::aside));
-                kept.scratch.discard(tree.root()).at(self.directory)?;
+                let path = self.directory.join(kept.scratch.name);
+                tracing::warn!(
+                    "a merge by release 0.2.0 has left {}, which may hold a save",
+                    path.display()
+                );
             }
         }
-        let rows = rows::look_at(rows, &source, tree, self.exclusions).await?;
-        Ok(Job { merge: self, tree, source, record, plan: Plan::make(rows, self.winner) })
+        let Self { subtree, exclusions, .. } = *self;
+        let survey = Survey { source: &source, record: record.bases(), subtree, exclusions, tree };
+        let plan = Plan::make(survey.rows().await?, self.winner);
+        Ok(Job { merge: self, tree, source, record, plan })
     }
 }
 
@@ -170,26 +155,31 @@ impl Job<'_> {
 
         unless_ended(stop.as_mut())?;
         let scratch = Scratch::named_at_random(SCRATCH_PREFIX, merge.source.host());
-        let staging = async {
-            let (private, lock) = scratch.make(tree.root()).at(merge.directory)?;
+        let mut lock = None;
+        let placing = async {
+            let (private, held) = scratch.make(tree.root()).at(merge.directory)?;
+            lock = Some(held);
             let staged = self.stage((&scratch, &private), &mut merged, stop, on_progress).await?;
-            Ok(staged.zip(Some(lock)))
+            let Some((stamps, versions)) = staged else { return Ok(None) };
+            let ino = private.metadata().at(merge.directory)?.ino();
+            let private = Private { name: scratch.name_while_copying(), ino };
+            let unmerged = self.place(&Steps { tree, plan, private, stamps }, &mut merged).await?;
+            merged.changes = plan.changes(&unmerged);
+            Ok(Some(versions::bases(merge.subtree, plan, &versions, &unmerged)))
         };
-        let staged: Result<_, VolumeError> = staging.await;
-        let Ok(Some(((steps, versions), _lock))) = staged else {
-            let discarded = scratch.discard(tree.root()).at(merge.directory);
-            return staged.and(discarded).map(|()| merged);
-        };
-
-        // From here on a failure leaves the private directory for the next merge, since it may hold a save.
-        let unmerged = place(&steps, plan, tree, &mut merged).await?;
-        merged.changes = plan.changes(&unmerged);
+        let bases: Result<_, VolumeError> = placing.await;
         let tidy = tree.run(Path::new(""), move |tree, _| {
             scratch.discard(tree.root())?;
             tree.root().sync_all()
         });
-        let (tidied, noted) =
-            join(tidy, record.settle(merge.subtree, plan, &versions, &unmerged)).await;
+        let note = async {
+            match bases? {
+                Some(bases) => record.settle(&bases).await,
+                None => Ok(()),
+            }
+        };
+        let (noted, tidied) = join(note, tidy).await;
+        drop(lock);
         noted.and(tidied).map(|()| merged)
     }
 
@@ -200,14 +190,15 @@ impl Job<'_> {
         merged: &mut Merged,
         mut stop: Pin<&mut impl Future<Output = ()>>,
         on_progress: OnProgress<'_>,
-    ) -> Result<Option<(Arc<Steps>, Versions)>, VolumeError> {
+    ) -> Result<Option<(Stamps, Versions)>, VolumeError> {
         let Self { merge, tree, source, record, plan } = self;
-        let copy = try_join3(
+        let copy = try_join4(
             witness::check_is_mounted(merge.target, (tree.root(), merge.directory), scratch),
+            steps::read_stamps(tree, plan),
             versions::read(source, plan),
             copies::make(source, plan, tree, private, on_progress),
         );
-        let ((), mut versions, exported) = match select(stop.as_mut(), pin!(copy)).await {
+        let ((), stamps, mut versions, exported) = match select(stop.as_mut(), pin!(copy)).await {
             Either::Left(_) => return Err(VolumeError::Interrupted),
             Either::Right((copied, _)) => copied?,
         };
@@ -216,53 +207,43 @@ impl Job<'_> {
             return Ok(None);
         }
         (merged.bytes, merged.unfinished) = (exported.progress.bytes_done, exported.unfinished);
-        let steps = copies::finish(source, plan, tree, private, &mut versions).await?;
-        let steps = Steps::new(tree, private, nonce_of(scratch), steps)?;
-        try_join(record.offer(merge.subtree, plan, &versions), steps.write()).await?;
+        copies::finish(plan, tree, private, &mut versions).await?;
+        record.offer(&versions::offers(merge.subtree, plan, &versions)).await?;
         unless_ended(stop)?;
-        scratch.keep(tree.root()).at(merge.directory)?;
-        Ok(Some((steps, versions)))
+        Ok(Some((stamps, versions)))
     }
-}
 
-fn nonce_of(scratch: &Scratch) -> &str {
-    &scratch.name[SCRATCH_PREFIX.len()..]
-}
-
-/// Changes the target durably, and gives the rows that have not been merged after all.
-async fn place(
-    steps: &Arc<Steps>,
-    plan: &Plan,
-    tree: &Tree,
-    merged: &mut Merged,
-) -> Result<BTreeSet<usize>, VolumeError> {
-    let mut lacking = directories::change(tree, plan, When::First).await;
-    let failures = steps.take().await;
-    lacking.extend(directories::change(tree, plan, When::Last).await);
-    let mut unmerged = BTreeSet::new();
-    for (row, failure) in lacking {
-        let path = plan.rows[row].path.clone();
-        match failure {
-            Some(error) => merged.unfinished.push((path, error)),
-            None => merged.overtaken.push(path),
+    /// Changes the target durably, and gives the rows that have not been merged after all.
+    async fn place(
+        &self,
+        steps: &Steps<'_>,
+        merged: &mut Merged,
+    ) -> Result<BTreeSet<usize>, VolumeError> {
+        let Self { merge, tree, plan, .. } = self;
+        let mut lacking = directories::change(tree, plan, When::First).await;
+        let missed = steps.take().await;
+        lacking.extend(directories::change(tree, plan, When::Last).await);
+        let (mut unmerged, path_of) = (BTreeSet::new(), |row: usize| plan.rows[row].path.clone());
+        // A unit's copy goes in whole, or not at all.
+        for unit in plan.units.iter().filter(|unit| missed.contains_key(&unit.start)) {
+            unmerged.extend(unit.clone().filter(|row| plan.rows[*row].theirs.is_some()));
         }
-        unmerged.insert(row);
+        for (failures, rows) in
+            [(&mut merged.unfinished, lacking), (&mut merged.failed, Vec::from_iter(missed))]
+        {
+            for (row, failure) in rows {
+                match failure {
+                    Some(error) => failures.push((path_of(row), error)),
+                    None => merged.overtaken.push(path_of(row)),
+                }
+                unmerged.insert(row);
+            }
+        }
+        merged.overtaken.sort();
+        let undated = dates::set(tree, plan, &unmerged, merge.source.host().wall_clock_ns()).await;
+        merged.unfinished.extend(undated.into_iter().map(|(row, error)| (path_of(row), error)));
+        // What is merged must be durable before the record says so.
+        tree.run(Path::new(""), |tree, _| tree.root().sync_all()).await?;
+        Ok(unmerged)
     }
-    // What is merged must be durable before the record says so. This also gives a save that was under way time to arrive.
-    tree.run(Path::new(""), |tree, _| tree.root().sync_all()).await?;
-    let fates = steps.settle().await?;
-    for ((unit, failure), fate) in plan.units.iter().zip(failures).zip(fates) {
-        if fate == Fate::Merged {
-            continue;
-        }
-        let path = plan.rows[unit.start].path.clone();
-        match failure {
-            Some(error) => merged.failed.push((path, error)),
-            None => merged.overtaken.push(path),
-        }
-        merged.set_aside.extend(fate.aside());
-        unmerged.extend(unit.clone());
-    }
-    merged.overtaken.sort();
-    Ok(unmerged)
 }

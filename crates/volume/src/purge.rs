@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tarn_coordination::Timing;
-use tarn_format::{Epoch, FastLog, Fence, Head, ObjectId, Pin, PinKey, WriterId};
+use tarn_format::{Epoch, FastLog, Fence, Head, MergeKey, ObjectId, Pin, PinKey, WriterId};
 use tarn_store::{Listed, Object, Store, StoreError};
 use tarn_upkeep::{Pins, Residue, find_residue, list_pins};
 
@@ -25,6 +25,15 @@ const PINS_AT_ONCE: usize = 256;
 pub async fn release_dead_pins(store: &Store) -> Result<(), VolumeError> {
     await_readers_signs(store).await?;
     release_stale_pins(store).await.map(drop)
+}
+
+/// Deletes what a detached fork has kept for merges, which it can no longer make. Its start may hold removed values.
+pub async fn forget_merges(store: &Store) -> Result<(), VolumeError> {
+    if current_head(store).await?.kinship.is_some_and(|it| it.adopted.is_some()) {
+        let listed = store.list(MergeKey::PREFIX, None).await?.into_iter().map(|it| it.key);
+        store.delete(&Vec::from_iter(listed.filter(|key| MergeKey::parse(key).is_some()))).await?;
+    }
+    Ok(())
 }
 
 /// Waits until each reader's pin has been rewritten, or looks abandoned. Returns whether there was any.

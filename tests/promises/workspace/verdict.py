@@ -196,10 +196,9 @@ class Verdict:
                 found = {path: what for path, what in found.items() if not path.endswith(".new")}
                 for op in saves:
                     path, saved = op["path"], f"saved-{op['path']} 644"
-                    copies = [found.pop(name) for name in list(found) if name.startswith(f"{path}.tarn-saved-")]
                     # A descriptor that is opened before its file is replaced, and written long afterwards, writes to the old file.
                     if went_well(op) and not (op["in_place"] and op["written"] - op["start"] > .5):
-                        self.check(382, "a merge loses no save", saved in [found.get(path), *copies], where, op, found.get(path), brief)
+                        self.check(382, "a merge loses no save", saved == found.get(path), where, op, found.get(path), brief)
                     if found.get(path) in (saved, merge["ours"][path], "empty 644" * (not went_well(op))):
                         wanted[path] = found[path]
                 wrong = {path: (found.get(path), wanted.get(path)) for path in {*found, *wanted} if found.get(path) != wanted.get(path)}

@@ -366,6 +366,11 @@ impl Transaction<'_> {
         self.roster.lists(writer)
     }
 
+    /// Whether any writer is not at work, and could still resume.
+    pub fn has_absent_writers(&self) -> bool {
+        !self.roster.suspended.is_empty() || !self.roster.revivable.is_empty()
+    }
+
     /// Whether `writer` is suspended, and is not thought to have crashed.
     pub fn may_resume(&self, writer: WriterId) -> bool {
         self.roster.may_resume(writer)

@@ -281,15 +281,23 @@ fn what_a_fork_keeps_for_merges() {
         extents: [2; 32],
         bytes: Some([3; 32]),
     };
-    let path =
-        MergedPath { merged: Some(None), offered: vec![Some(file)], merged_in: 1, offered_in: 2 };
-    let record = MergeRecord { rolled_back_in: Some(Epoch(4)), paths: vec![(b"a/b".into(), path)] };
-    for stored in golden("record-of-merges", key.encode(&FRAMING, &record)) {
-        assert_eq!(key.decode(&FRAMING, &stored), Ok(record.clone()));
+    let mut path = MergedPath { merged: Some(None), offered: vec![Some(file)], ..<_>::default() };
+    let unnumbered = Bytes::from(fs::read(self::path("record-of-merges")).unwrap());
+    let mut record = MergeRecord { positions: None, paths: vec![(b"a/b".into(), path.clone())] };
+    assert_eq!(MergeRecord::decode(key, &FRAMING, &unnumbered), Ok(record.clone()));
+    // Release 0.2.0 reads this much.
+    let first_part = Ok((Some(Epoch(4)), record.paths.clone()));
+    assert_eq!(key.decode(&FRAMING, &unnumbered), first_part);
+
+    path.standing = Standing { merged_in: 1, offered_in: 2, is_doubted: true, heeded: 3 };
+    let term = Some(Term { epoch: Epoch(5), nonce: 6, revision: 7 });
+    let target = Position { rolled_back_in: Some(Epoch(4)), term };
+    (record.positions, record.paths[0].1) = (Some([Position::default(), target]), path);
+    for stored in golden("numbered-record-of-merges", record.encode(key, &FRAMING)) {
+        assert_eq!(MergeRecord::decode(key, &FRAMING, &stored), Ok(record.clone()));
+        assert_eq!(key.decode(&FRAMING, &stored), first_part);
         assert!(
-            MergeKey::Record(ForkId(9), ForkId(1))
-                .decode::<MergeRecord>(&FRAMING, &stored)
-                .is_err()
+            MergeRecord::decode(MergeKey::Record(ForkId(9), ForkId(1)), &FRAMING, &stored).is_err()
         );
     }
 }

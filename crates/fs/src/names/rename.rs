@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use tarn_coordination::Transaction;
-use tarn_format::{Entry, Ino, Key, Kind, Time};
+use tarn_format::{Entry, Ino, Key, Kind, Stamp, Time};
 
 use super::Names;
 use crate::commit::Collected;
@@ -25,6 +25,8 @@ impl Names {
     /// Renames, having first committed every mount's staged writes to what moves: a program that writes a
     /// new file and renames it over the old one must never publish it empty. So it fails if a mount has lost any,
     /// and the file would replace another.
+    ///
+    /// A file moves to a [name that holds a stamp](Stamp::name), in another directory, only if it has that stamp.
     ///
     /// ESTALE if that needs a commit of a file for which `is_between_writes` cannot vouch.
     pub async fn rename(
@@ -55,8 +57,10 @@ impl Names {
         may_move: impl Fn(Ino, Option<Ino>) -> bool,
         await_others: impl Fn(BoxFuture<'static, Result<()>>) -> F,
     ) -> Result<bool> {
+        let stamps = [to.1, from.1].map(|name| Stamp::in_name(name).filter(|_| from.0 != to.0));
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
         let (mut committed, mut collected, mut replaced) = (Vec::new(), Collected::default(), None);
+        let mut checked = Collected::default();
         loop {
             self.context.update_losses();
             let attempt = self.context.change(|transaction, now| {
@@ -66,6 +70,11 @@ impl Names {
                 let exchanged = target.filter(|_| mode == RenameMode::Exchange);
                 if !may_move(source.ino, exchanged.map(|entry| entry.ino)) {
                     return Ok(Attempt::Declined);
+                }
+                for (file, stamp) in [Some(source), exchanged].into_iter().zip(stamps) {
+                    if let Some(condition) = file.zip(stamp) {
+                        self.require_stamp(transaction, condition, &mut checked)?;
+                    }
                 }
                 self.rebuildable.note_name(source, &to);
                 let moving = [source].into_iter().chain(exchanged);
@@ -92,7 +101,8 @@ impl Names {
                 Ok(Attempt::Done(removed.transpose()?.flatten()))
             });
             let attempt = attempt.await;
-            if let Some(asking) = self.commits.ask_unasked(&mut collected) {
+            let mut unasked = [&mut checked, &mut collected].into_iter();
+            if let Some(asking) = unasked.find_map(|it| self.commits.ask_unasked(it)) {
                 Box::pin(await_others(asking)).await?;
                 continue;
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustix::thread::CapabilitySet;
+use tarn_format::Stamp;
 use tarn_fs::{CAPABILITIES, Errno, Filesystem, Result, XattrMode};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
@@ -35,7 +36,12 @@ impl Xattrs {
     }
 
     pub(crate) async fn get_xattr(&self, node: NodeId, name: Vec<u8>) -> Result<Bytes> {
-        self.filesystem.xattrs.get(self.nodes.ino(node), supported(&name)?).await
+        let ino = self.nodes.ino(node);
+        if name == Stamp::XATTR.as_bytes() {
+            let stamp = self.filesystem.names.stamp(ino).await?;
+            return Ok(Bytes::copy_from_slice(&stamp.0.to_le_bytes()));
+        }
+        self.filesystem.xattrs.get(ino, supported(&name)?).await
     }
 
     /// The names, each ending in a zero. Only an administrator is shown the trusted ones.

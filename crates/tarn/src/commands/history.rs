@@ -131,6 +131,7 @@ async fn pass(args: &Args, volume: Volume, last: Option<WriterId>) -> Result<Wri
     let (store, retention) = (volume.store.clone(), retention(args, &volume).await?);
     let setup = volume.setup(&args.network, None).await?;
     tarn_volume::release_dead_pins(&store).await?;
+    tarn_volume::forget_merges(&store).await?;
     let address = setup.network.address();
     let mount = Mount::start(setup).await?;
     let purged = purge_alone(&mount, &store, &address, retention, last).await;

@@ -62,13 +62,18 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn merge(args: &Args) -> Result<Merged, Failure> {
-    let mut exclusions = Exclusions::default();
-    if let Some(pattern) = args.exclude.iter().find(|pattern| !exclusions.add(pattern)) {
-        return Err(Failure::new(format!("no path below it can match {pattern:?}"))
-            .hint("Give --exclude a name, or a path from that directory with no `..` in it."));
-    }
     let directory =
         &args.directory.canonicalize().map_err(|it| Failure::at(&args.directory, it))?;
+    let (mut exclusions, as_given) =
+        (Exclusions::default(), std::path::absolute(&args.directory).map_err(Failure::new)?);
+    for pattern in &args.exclude {
+        // A shell completes a path with all that leads to it.
+        let below = [directory, &as_given].into_iter().find_map(|it| pattern.strip_prefix(it).ok());
+        if !exclusions.add(&below.map_or(pattern.clone(), |it| Path::new("/").join(it))) {
+            return Err(Failure::new(format!("no path below it can match {pattern:?}"))
+                .hint("Give --exclude a name, or a path from that directory with no `..` in it."));
+        }
+    }
     let opened = mount_point::open_directory(directory)?;
     let mount = mount_point::find_whole_around(directory)?;
     let subtree = directory.strip_prefix(&mount.directory).map_err(Failure::new)?;
@@ -124,8 +129,7 @@ async fn save_local_mounts(source: &Volume) -> Result<(), Failure> {
 }
 
 fn report(args: &Args, merged: Merged) -> Result<(), Failure> {
-    let Merged { changes, conflicts, overtaken, set_aside, unsaved, failed, unfinished, bytes } =
-        merged;
+    let Merged { changes, conflicts, overtaken, unsaved, failed, unfinished, bytes } = merged;
     let paths =
         |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|it| json_path(it).into_owned()));
     let troubles = |troubles: &[(PathBuf, io::Error)]| {
@@ -138,7 +142,7 @@ fn report(args: &Args, merged: Merged) -> Result<(), Failure> {
         "changes": Vec::from_iter(changes.iter().map(to_json)),
         "conflicts": Vec::from_iter(conflicts.iter().map(conflict_to_json)),
         "changed_meanwhile": paths(&overtaken),
-        "set_aside": paths(&set_aside),
+        "set_aside": [],
         "unsaved": paths(&unsaved),
         "failed": troubles(&failed),
         "lacking_attributes": troubles(&unfinished),
@@ -164,11 +168,6 @@ fn report(args: &Args, merged: Merged) -> Result<(), Failure> {
             .map(|(it, error)| format!("Lacks some attributes: {}: {error}", name(it))),
     );
     remarks.extend(failed.iter().map(|(it, error)| format!("Not merged: {}: {error}", name(it))));
-    remarks.extend(
-        set_aside
-            .iter()
-            .map(|it| format!("A save that was made during a merge is at {}", name(it))),
-    );
     let so_far = if args.dry_run || changes.is_empty() {
         "Nothing has changed."
     } else {

@@ -45,7 +45,7 @@ print(); time.sleep(600)"#;
 }
 
 #[test]
-fn a_save_that_another_mount_has_begun_is_given_back() {
+fn a_save_that_another_mount_has_begun_stays() {
     let testbed = &new_testbed(&[]);
     let [ours, theirs] =
         forked(testbed, "mkdir -p tree/sub; echo 0000 | tee edited removed tree/sub/file free");
@@ -54,7 +54,7 @@ fn a_save_that_another_mount_has_begun_is_given_back() {
     let _saves = begin_saves(&other, "edited removed tree/sub/file");
     assert_eq!(
         merge(testbed, &ours, &["--theirs"], CONFLICT),
-        "M free, C edited, C removed, C tree"
+        "M free, C edited, C removed, C tree, C tree/sub, C tree/sub/file"
     );
     assert_eq!(
         ours.run("cat edited removed tree/sub/file; echo; ls -A"),
@@ -83,23 +83,23 @@ fn a_save_that_is_made_while_it_copies_stops_it() {
 }
 
 #[test]
-fn saves_to_both_the_old_file_and_the_copy_outlast_a_merge_and_its_kill() {
+fn a_file_that_is_being_saved_never_shows_the_copy_even_if_the_merge_is_killed() {
     for signal in [Signal::CONT, Signal::KILL] {
         let testbed = &new_testbed(&[]);
         let [ours, theirs] = forked(testbed, "echo 0000 >file");
-        theirs.run("echo fork >file");
+        theirs.run("echo fork | tee file added");
         let other = testbed.mount();
         let _saves = begin_saves(&other, "file");
-        let mut caught =
-            catch_merge(testbed, &ours, || fs::read(ours.join("file")).unwrap() == b"fork\n");
+        let mut caught = catch_merge(testbed, &ours, || {
+            assert_ne!(fs::read(ours.join("file")).unwrap(), b"fork\n");
+            ours.join("added").exists()
+        });
         ours.run("echo late >>file");
         kill_process(Pid::from_child(&caught), signal).unwrap();
         caught.wait().unwrap();
         await_locks(&ours);
-        merge(testbed, &ours, &[], CONFLICT);
-        let saved = ours.run("cat file*");
-        assert!(saved.contains("early") && saved.contains("late"), "{saved}");
-        assert_eq!(ours.run("ls -A | grep -v ^file || :"), "");
+        assert_eq!(merge(testbed, &ours, &[], CONFLICT), "C file");
+        assert_eq!(ours.run("cat file; ls -A"), "earlylate\nadded\nfile");
     }
 }
 

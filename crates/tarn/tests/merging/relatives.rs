@@ -27,7 +27,7 @@ fn what_a_fork_took_from_its_parents_lanes_is_not_its_own_work() {
 }
 
 #[test]
-fn a_rollback_of_the_target_lets_the_fork_be_merged_again() {
+fn after_a_rollback_of_the_target_what_was_merged_and_differs_is_a_conflict() {
     let testbed = &new_testbed(&[]);
     let [ours, theirs] = forked(testbed, "echo 0 | tee edited removed");
     tarn(testbed, &["snapshot", VOLUME, "before"]);
@@ -38,11 +38,16 @@ fn a_rollback_of_the_target_lets_the_fork_be_merged_again() {
         serde_json::from_str(&tarn(testbed, &["rollback", VOLUME, "--to", "before", "--json"]))
             .unwrap();
     let ours = testbed.mount();
-    assert_eq!(merge(testbed, &ours, &[], 0), "A added, M edited, D removed");
+    assert_eq!(merge(testbed, &ours, &[], CONFLICT), "C added, C edited, C removed");
+    assert_eq!(merge(testbed, &ours, &["--theirs"], 0), "A added, M edited, D removed");
     ours.unmount();
     tarn(testbed, &["rollback", VOLUME, "--to", undone["undo"].as_str().unwrap()]);
     theirs.run("echo 2 >edited");
-    assert_eq!(merge(testbed, &testbed.mount(), &[], 0), "M edited");
+    let ours = testbed.mount();
+    assert_eq!(merge(testbed, &ours, &[], CONFLICT), "C edited");
+    assert_eq!(merge(testbed, &ours, &["--theirs"], 0), "M edited");
+    theirs.run("echo 3 >added");
+    assert_eq!(merge(testbed, &ours, &[], 0), "M added");
 }
 
 #[test]
@@ -54,9 +59,9 @@ fn what_has_been_merged_one_way_is_not_the_receivers_own_work() {
     parent.run("rm restored; echo 1 | tee reverted edited passed-on removed dropped");
     assert_eq!(down(), "A dropped, M edited, M passed-on, A removed, D restored, M reverted");
     parent.run("echo 0 | tee restored reverted; echo 2 >edited; rm removed");
-    fork.run("echo 2 >passed-on; rm dropped");
+    fork.run("echo 2 >passed-on; rm dropped; sync .");
     let old = merge_command(testbed, &format!("{FORK}@before"), parent.path()).output().unwrap();
-    assert_eq!(ended_with(0, old), "");
+    assert_eq!(ended_with(CONFLICT, old), "C edited, C passed-on");
     assert_eq!(merge(testbed, &parent, &[], 0), "D dropped, M passed-on");
     assert_eq!(down(), "M edited, D removed, A restored, M reverted");
     assert_eq!(tarn(testbed, &["diff", VOLUME, FORK]), "");
@@ -74,7 +79,9 @@ fn a_rollback_of_the_receiver_does_not_undo_the_givers_work() {
     parent.unmount();
     tarn(testbed, &["rollback", VOLUME, "--to", "between"]);
     fork.run("echo 0 >early");
-    assert_eq!(ended_with(0, merge_command(testbed, VOLUME, fork.path()).output().unwrap()), "");
+    let back = merge_command(testbed, VOLUME, fork.path()).output().unwrap();
+    assert_eq!(ended_with(CONFLICT, back), "C added, C early, C late");
+    assert_eq!(fork.run("cat early late added"), "0\n1\n1");
 }
 
 #[test]
@@ -91,7 +98,7 @@ fn a_fork_of_a_fork_brings_its_own_work_and_takes_in_its_ancestors() {
         ended_with(status, merge_command(testbed, url, into).args(flags).output().unwrap())
     };
     assert_eq!(merge(VOLUME, last.path(), &[], 0), "M two");
-    assert_eq!(merge(grandchild, middle.path(), &["--dry-run"], 0), "A last, M one, M two");
+    assert_eq!(merge(grandchild, middle.path(), &["--dry-run"], CONFLICT), "A last, M one, C two");
     middle.unmount();
     tarn(testbed, &["destroy", FORK, "--yes"]);
     assert_eq!(merge(grandchild, ours.path(), &[], CONFLICT), "C one");

@@ -7,26 +7,22 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, linkat, utimensat};
+use rustix::fs::{AtFlags, CWD, linkat};
 use tarn_chunks::ReadError;
-use tarn_format::{Entry, Ino, Kind, Time};
+use tarn_format::{Entry, Ino, Kind};
 
 use super::decision::Plan;
 use super::rows::Stored;
 use super::source::Source;
-use super::steps::{Stamp, Step};
 use super::target::{Found, Tree};
 use super::versions::Versions;
 use crate::content::digest_of;
-use crate::export::{export_inodes, timespec};
+use crate::export::export_inodes;
 use crate::guarded_path::path_of;
 use crate::inode::Inode;
 use crate::lookup::each;
 use crate::restore::make_private_root;
 use crate::{Exported, OnProgress, Problem, VolumeError};
-
-/// Programs that keep times in microseconds, or as floats, can tell these apart.
-const TIME_STEP: Time = 1000;
 
 /// One of the fork's paths that is taken.
 struct Copy<'a> {
@@ -113,50 +109,30 @@ pub(super) async fn make(
     }
 }
 
-/// Adds the links, dates the copies, and gives a step for each unit.
-///
-/// A copy must be newer than all that the target has built from the file that it replaces. So the copies get the present
-/// time, in the order of their times in the fork.
+/// Adds the links, and notes in `versions` what the copies lack.
 pub(super) async fn finish(
-    source: &Source,
     plan: &Plan,
     tree: &Tree,
     private: &File,
     versions: &mut Versions,
-) -> Result<Vec<Step>, VolumeError> {
+) -> Result<(), VolumeError> {
     let (private, copies) = (tree.beside(private)?, Vec::from_iter(copies_of(plan)));
-    let times = BTreeSet::from_iter(copies.iter().map(|it| it.stored.attributes.modified));
-    let now = source.theirs.store.host().wall_clock_ns();
-    let times =
-        BTreeMap::from_iter(times.into_iter().rev().zip((0..).map(|rank| now - rank * TIME_STEP)));
     let complete = async |copy: &Copy<'_>| {
         let original = plan.originals.get(&copy.ino()).map(|row| &plan.rows[*row]);
         let original = original.and_then(|row| Some((row.path.clone(), row.ours.clone()?)));
-        let (private, path, time) =
-            (private.clone(), copy.path(), times[&copy.stored.attributes.modified]);
+        let (private, path) = (private.clone(), copy.path());
         let work = move |tree: &Tree, _: &Path| match original {
             Some((original, found)) => link(tree, (&original, found), &private, &path),
-            None => date(&private.get(&path)?, time),
+            None => Found::of(&private.get(&path)?),
         };
         tree.run(&plan.rows[copy.row].path, work).await
     };
     let made = each(&copies, complete).await?;
 
-    let mut steps = Vec::new();
-    for unit in &plan.units {
-        let (top, rows) = (&plan.rows[unit.start], &plan.rows[unit.clone()]);
-        let mut old = top.ours.as_ref().map(Stamp::of_top);
-        for (row, found) in rows.iter().filter_map(|row| Some((row, row.ours.as_ref()?))) {
-            let below = row.path.strip_prefix(&top.path).expect("it is in the unit");
-            old.iter_mut().for_each(|stamp| stamp.add(below, found));
-        }
-        steps.push(Step { path: top.path.clone().into(), old, new: None });
-    }
     let mut closed = Vec::new();
     for (copy, mut found) in copies.iter().zip(made) {
         let withheld = if found.is_directory() { !copy.stored.shape.mode & 0o700 } else { 0 };
         found.shape.mode &= !withheld;
-        steps[copy.unit].new.get_or_insert_with(|| Stamp::of_top(&found)).add(copy.below, &found);
         // A unit's top is closed once it has been moved.
         if withheld != 0 && !copy.below.as_os_str().is_empty() {
             closed.push((copy.path(), Permissions::from_mode(found.shape.mode.into())));
@@ -171,7 +147,7 @@ pub(super) async fn finish(
             .rev()
             .try_for_each(|(path, mode)| fs::set_permissions(path_of(&private.get(&path)?), mode))
     };
-    private.run(Path::new(""), close).await.map(|()| steps)
+    private.run(Path::new(""), close).await
 }
 
 fn link(
@@ -182,18 +158,11 @@ fn link(
 ) -> io::Result<Found> {
     let (file, (parent, name)) = (tree.get(original)?, private.parent_of(path)?);
     linkat(CWD, path_of(&file), parent, name, AtFlags::SYMLINK_FOLLOW)?;
-    match Found::of(&file)?.stamp(path) == found.stamp(path) {
+    match (Found { changed: found.changed, ..Found::of(&file)? }) == found {
         true => Ok(found),
         false => {
             let why = format!("{} has just been changed. Run this again", original.display());
             Err(io::Error::new(io::ErrorKind::ResourceBusy, why))
         }
     }
-}
-
-fn date(copy: &File, time: Time) -> io::Result<Found> {
-    let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
-    let times = Timestamps { last_access, last_modification: timespec(time) };
-    utimensat(CWD, path_of(copy), &times, AtFlags::empty())?;
-    Found::of(copy)
 }

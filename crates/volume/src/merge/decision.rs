@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::process::geteuid;
 use tarn_format::{Ino, InodeSummary, Kind};
 
+use super::databases;
 use super::rows::{Row, Verdict};
 use super::target::Tree;
 use crate::lookup::each;
@@ -29,7 +30,7 @@ pub(super) struct Plan {
     pub(super) rows: Vec<Row>,
     /// For each row, whether it is to have what the fork has.
     pub(super) is_taken: Vec<bool>,
-    /// Each is a path that is added, replaced or removed in one rename, and the rows below it.
+    /// Each is a path that is added, replaced or removed, and the rows below it.
     pub(super) units: Vec<Range<usize>>,
     /// The directories that stay, and get other attributes.
     pub(super) directories: Vec<usize>,
@@ -138,10 +139,35 @@ impl Plan {
     /// The rows whose base moves on with this merge.
     pub(super) fn rows_with_news(&self) -> impl Iterator<Item = usize> {
         (0..self.rows.len()).filter(|row| match self.rows[*row].verdict {
+            // An old version must not become the base because the target happens to have it, or has refused it.
+            _ if self.rows[*row].may_be_old => self.is_taken[*row],
             Verdict::Unchanged => !self.rows[*row].offered.is_empty(),
             Verdict::Agreed | Verdict::Changed | Verdict::Conflict => true,
             Verdict::LeftOut | Verdict::Unsaved => false,
         })
+    }
+
+    /// The rows at which something of the target's is replaced or removed.
+    pub(super) fn rows_that_go(&self) -> impl Iterator<Item = usize> {
+        self.units.iter().flat_map(Range::clone).filter(|row| self.rows[*row].ours.is_some())
+    }
+
+    /// The rows of all the files of each database that changes.
+    pub(super) fn rows_of_databases(&self) -> impl Iterator<Item = usize> {
+        let taken = self.rows.iter().zip(&self.is_taken).filter(|(row, it)| row.is_bound && **it);
+        taken
+            .flat_map(|(row, _)| databases::files_with(&row.path))
+            .filter_map(|it| self.row_at(&it))
+    }
+
+    /// That of the database beside which the file of `row` lies, if it does.
+    pub(super) fn database_of(&self, row: usize) -> Option<usize> {
+        let row = Some(&self.rows[row]).filter(|it| it.is_bound)?;
+        self.row_at(&databases::beside(&row.path)?)
+    }
+
+    fn row_at(&self, path: &Path) -> Option<usize> {
+        self.rows.binary_search_by(|it| (*it.path).cmp(path)).ok()
     }
 
     pub(super) fn has_news(&self) -> bool {
@@ -158,8 +184,10 @@ impl Plan {
         let tops = self.units.iter().map(|unit| unit.start);
         let replaced =
             (0..self.rows.len()).filter(|it| self.is_taken[*it] && self.rows[*it].ours.is_some());
-        let rows =
-            BTreeSet::from_iter(tops.chain(replaced).chain(self.originals.values().copied()));
+        let beside = self.rows_of_databases();
+        let rows = BTreeSet::from_iter(
+            tops.chain(replaced).chain(beside).chain(self.originals.values().copied()),
+        );
         let check = async |row: usize| {
             let Row { path, ours, .. } = &self.rows[row];
             let is_as_planned = match (tree.run(path, Tree::look).await?, ours) {

@@ -10,6 +10,7 @@ use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::Path;
 
 use rustix::fs::{Access, AtFlags, CWD, accessat};
+use rustix::process::geteuid;
 
 use super::decision::Plan;
 use super::target::{Found, Tree};
@@ -28,12 +29,23 @@ pub(super) enum When {
 /// Fails if the caller may not change the names in some directory, so that a merge does not find that out half-way.
 pub(super) async fn check_writable(tree: &Tree, plan: &Plan) -> Result<(), VolumeError> {
     let parents = plan.units.iter().filter_map(|unit| plan.rows[unit.start].path.parent());
-    let changed = BTreeSet::from_iter(plan.directories.iter().map(|row| &*plan.rows[*row].path));
+    let removed =
+        plan.rows_that_go().map(|row| &plan.rows[row]).filter(|it| it.ours_is_directory());
+    // The caller can give itself the right to those of its own that change or go.
+    let changed = plan.directories.iter().map(|row| &plan.rows[*row]).chain(removed);
+    let own = changed
+        .filter(|row| row.ours.as_ref().is_some_and(|it| it.shape.uid == geteuid().as_raw()));
+    let own = BTreeSet::from_iter(own.map(|row| &*row.path));
     let check = |tree: &Tree, path: &Path| match tree.find(path)? {
-        Some(it) => Ok(accessat(CWD, path_of(&it), Access::WRITE_OK, AtFlags::EACCESS)?),
+        Some(it) => {
+            Ok(accessat(CWD, path_of(&it), Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS)?)
+        }
         None => Ok(()),
     };
-    each(&BTreeSet::from_iter(parents) - &changed, |path| tree.run(path, check)).await.map(drop)
+    let holders = BTreeSet::from_iter(
+        plan.rows_that_go().filter_map(|row| plan.rows[row].path.parent()).chain(parents),
+    );
+    each(&holders - &own, |path| tree.run(path, check)).await.map(drop)
 }
 
 /// Gives directories the fork's attributes. Returns the rows that lack them, each with its error unless it has been changed meanwhile.

@@ -1,51 +1,59 @@
 //! Remembering what has been merged, so that the next merge brings only what is new.
 //!
-//! The record has digests and no bytes, so it pins nothing. Before a version is put in place it is *offered*. If the merge
-//! is then killed, or the target rolled back, the next one takes an offered version as the base wherever the target has it.
+//! A path's *base* is the last version on which the two sides agreed, whichever way it came. Each direction has an object of
+//! its own, and a merge reads both. They have digests and no bytes, so they pin nothing.
 //!
-//! Each direction has an object of its own, and a merge reads both. What the source has *received* from the target is not
-//! its own work, so the base of a path is the version that has last gone either way.
+//! The base is *unknown* if either side has been rolled back or restored since, or if the path has since been merged by way
+//! of a third volume.
+//!
+//! Before a version is put in place it is *offered*. If the merge is then killed, the next one takes an offered version as
+//! the base wherever the target has it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
-use futures::future::try_join;
-use tarn_format::{Digest, Epoch, Framing, Head, InodeSummary, MergeKey, MergeRecord, MergedPath};
-use tarn_store::{Store, Version};
+use futures::future::{try_join, try_join_all, try_join3};
+use tarn_format::{Digest, Head, InodeSummary, MergeRecord, MergedPath, Position, Standing};
 
+use super::pair::{Location, Pair, position_of};
 use crate::VolumeError;
-use crate::head::swap;
-use crate::state::State;
 
 const ATTEMPTS_MAX: usize = 10;
 
 /// From the volume's root.
-type Paths = BTreeMap<PathBuf, MergedPath>;
-
-/// Where the merges in one direction are recorded.
-pub(super) struct Location {
-    pub(super) store: Store,
-    pub(super) framing: Framing,
-    pub(super) key: MergeKey,
-}
+pub(super) type Paths = BTreeMap<PathBuf, MergedPath>;
 
 pub(super) struct Record {
-    location: Location,
-    rolled_back_in: Option<Epoch>,
+    pub(super) pair: Pair,
+    /// Of the source and the target, just after the records were read.
+    pub(super) positions: [Position; 2],
     /// That of this merge.
-    pub(super) number: u64,
+    number: u64,
     paths: Paths,
     /// What has gone the other way.
-    received: MergeRecord,
+    received: Paths,
+    /// Whether that had no numbers, and is yet to be stored with them.
+    is_unnumbered: bool,
+    /// See [`Pair::detours`].
+    detours: BTreeMap<PathBuf, u64>,
+}
+
+/// The last version on which the two sides agreed at a path.
+#[derive(Clone, Default)]
+pub(super) enum Base {
+    /// What the fork began with.
+    #[default]
+    Start,
+    Merged(Option<InodeSummary>),
+    Unknown,
 }
 
 /// What the two sides may last have had in common at one path.
 #[derive(Clone, Default)]
 pub(super) struct Bases {
-    /// It is the fork's start if this is `None`.
-    pub(super) certain: Option<Option<InodeSummary>>,
+    pub(super) agreed: Base,
     /// Each of these is the base if the target has it.
     pub(super) offered: Vec<Option<InodeSummary>>,
     /// And each of these is if the source has it.
@@ -53,95 +61,158 @@ pub(super) struct Bases {
 }
 
 impl Record {
-    pub(super) async fn read(
-        [location, other_way]: [Location; 2],
-        target: &Head,
-    ) -> Result<Self, VolumeError> {
-        let ((own, _), (received, _)) = try_join(location.read(), other_way.read()).await?;
-        let all = own.paths.iter().chain(&received.paths);
-        let number = 1 + all.map(|(_, it)| it.merged_in.max(it.offered_in)).max().unwrap_or(0);
-        let (rolled_back_in, paths) = (target.rolled_back_in, as_of(own, target.rolled_back_in));
-        Ok(Self { location, rolled_back_in, number, paths, received })
+    pub(super) async fn read(pair: Pair) -> Result<Self, VolumeError> {
+        let [location, other_way] = pair.records();
+        let ((own, _), (received, _), detours) =
+            try_join3(location.read(), other_way.read(), pair.detours()).await?;
+        let standings = own.paths.iter().chain(&received.paths).map(|(_, it)| it.standing);
+        let last = standings.map(|it| it.merged_in.max(it.offered_in)).max();
+        let heads = pair.heads().await?;
+        // What has no number may be later than all that has.
+        let number = last.unwrap_or(0) + 2;
+        let is_unnumbered = received.positions.is_none() && !received.paths.is_empty();
+        let positions = received.positions.map(|[source, target]| [target, source]);
+        let [paths, received] = try_join(
+            as_of(own, (&pair, &heads), number),
+            as_of(MergeRecord { positions, ..received }, (&pair, &heads), number),
+        )
+        .await?
+        .into();
+        let positions = heads.each_ref().map(position_of);
+        Ok(Self { pair, positions, number, paths, received, is_unnumbered, detours })
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.paths.is_empty() && self.received.paths.is_empty()
+        self.paths.is_empty() && self.received.is_empty()
     }
 
-    /// The paths that have gone the other way.
-    pub(super) fn received_paths(&self) -> BTreeSet<PathBuf> {
-        self.received
-            .paths
-            .iter()
-            .map(|(path, _)| OsString::from_vec(path.clone()).into())
-            .collect()
+    /// From the volume's root. The source's state must have been taken after this record was read.
+    pub(super) fn bases(&self) -> BTreeMap<PathBuf, Bases> {
+        let paths = self.paths.keys().chain(self.received.keys()).chain(self.detours.keys());
+        BTreeSet::from_iter(paths).into_iter().map(|it| (it.clone(), self.bases_of(it))).collect()
     }
 
-    /// From the volume's root. `source` must have been taken after this record was read.
-    pub(super) fn bases(&self, source: &State) -> BTreeMap<PathBuf, Bases> {
-        let own = |it: &MergedPath| Bases {
-            certain: it.merged.clone(),
-            offered: it.offered.clone(),
-            received: Vec::new(),
+    fn bases_of(&self, path: &PathBuf) -> Bases {
+        let [own, received] = [&self.paths, &self.received].map(|paths| {
+            let mut entry = paths.get(path).cloned().unwrap_or_default();
+            self.heed_detours(path, &mut entry);
+            entry
+        });
+        let (ours, theirs) = (own.standing, received.standing);
+        let base = |entry: &MergedPath, version| match version {
+            _ if entry.standing.is_doubted => Base::Unknown,
+            Some(version) => Base::Merged(version),
+            None => Base::Start,
         };
-        let mut all = BTreeMap::from_iter(self.paths.iter().map(|(at, it)| (at.clone(), own(it))));
-        let as_copy = |version: Option<InodeSummary>| version.map(copy_of);
-        for (path, mut received) in as_of(self.received.clone(), source.view.head.rolled_back_in) {
-            // A snapshot or a point may be older than any merge.
-            if !source.is_present() {
-                put_in_doubt(&mut received);
-            }
-            let own = self.paths.get(&path).cloned().unwrap_or_default();
-            let bases = all.entry(path).or_default();
-            if let Some(version) = received.merged.filter(|_| received.merged_in > own.merged_in) {
-                bases.certain = Some(as_copy(version));
-                bases.offered.retain(|_| own.offered_in >= received.merged_in);
-            }
-            if received.offered_in > own.merged_in {
-                bases.received.extend(received.offered.into_iter().map(as_copy));
-            }
+        let as_copy = |version: &Option<InodeSummary>| version.clone().map(copy_of);
+        let agreed = match theirs.merged_in > ours.merged_in {
+            true => base(&received, received.merged.as_ref().map(as_copy)),
+            false => base(&own, own.merged.clone()),
+        };
+        let mut bases = Bases { agreed, ..Bases::default() };
+        if ours.offered_in >= theirs.merged_in {
+            bases.offered = own.offered;
         }
-        all
+        if theirs.offered_in > ours.merged_in {
+            bases.received.extend(received.offered.iter().map(as_copy));
+        }
+        bases
+    }
+
+    fn heed_detours(&self, path: &PathBuf, entry: &mut MergedPath) {
+        let heeded = self.detours.get(path).copied().unwrap_or(0);
+        if std::mem::replace(&mut entry.standing.heeded, heeded) != heeded {
+            doubt(entry);
+        }
+    }
+
+    /// Notes the versions that are about to be put in place. Each path has those through which it will pass, in order.
+    pub(super) async fn offer(
+        &self,
+        versions: &[(PathBuf, Vec<Option<InodeSummary>>)],
+    ) -> Result<(), VolumeError> {
+        if self.is_unnumbered {
+            let [_, other_way] = self.pair.records();
+            self.update(other_way, true, |_| {}).await?;
+        }
+        let mark = |paths: &mut Paths| {
+            for (path, _) in versions {
+                paths.entry(path.clone()).or_default().standing.offered_in = self.number;
+            }
+        };
+        self.update_all(mark, |paths| {
+            for (path, versions) in versions {
+                let (entry, earlier) =
+                    (paths.entry(path.clone()).or_default(), self.bases_of(path));
+                self.heed_detours(path, entry);
+                entry.offered.retain(|it| !versions.contains(it) && earlier.offered.contains(it));
+                entry.offered.extend(versions.iter().cloned());
+                entry.standing.offered_in = self.number;
+            }
+        })
+        .await
+    }
+
+    /// Makes `versions` the base of the next merge.
+    pub(super) async fn settle(
+        &self,
+        versions: &[(PathBuf, Option<InodeSummary>)],
+    ) -> Result<(), VolumeError> {
+        let mark = |paths: &mut Paths| {
+            for (path, _) in versions {
+                paths.entry(path.clone()).or_default().standing.merged_in = self.number;
+            }
+        };
+        self.update_all(mark, |paths| {
+            for (path, version) in versions {
+                let heeded = self.detours.get(path).copied().unwrap_or(0);
+                let standing = Standing { merged_in: self.number, heeded, ..Standing::default() };
+                let merged = Some(version.clone());
+                paths.insert(path.clone(), MergedPath { merged, offered: Vec::new(), standing });
+            }
+        })
+        .await
+    }
+
+    /// Has `mark` change what other pairs read, and then `change` this direction's record.
+    async fn update_all(
+        &self,
+        mark: impl Fn(&mut Paths),
+        change: impl Fn(&mut Paths),
+    ) -> Result<(), VolumeError> {
+        try_join_all(self.pair.marks().map(|location| self.update(location, false, &mark))).await?;
+        let [location, _] = self.pair.records();
+        self.update(location, false, change).await
     }
 
     /// Another merge of the same fork may be at work, in another directory.
-    pub(super) async fn update(&self, change: impl Fn(&mut Paths)) -> Result<(), VolumeError> {
+    async fn update(
+        &self,
+        location: Location<'_>,
+        is_other_way: bool,
+        change: impl Fn(&mut Paths),
+    ) -> Result<(), VolumeError> {
+        let turned = |[one, other]: [Position; 2]| match is_other_way {
+            true => [other, one],
+            false => [one, other],
+        };
         for _ in 0..ATTEMPTS_MAX {
-            let (stored, version) = self.location.read().await?;
-            let mut paths = as_of(stored, self.rolled_back_in);
+            let (stored, version) = location.read().await?;
+            let heads = self.pair.heads().await?;
+            let stored = MergeRecord { positions: stored.positions.map(turned), ..stored };
+            let mut paths = as_of(stored, (&self.pair, &heads), self.number).await?;
             change(&mut paths);
+            if !self.pair.follows(&heads, self.positions).await? {
+                paths.values_mut().for_each(doubt);
+            }
             let paths = paths.into_iter().map(|(path, it)| (path.into_os_string().into_vec(), it));
-            let record =
-                MergeRecord { rolled_back_in: self.rolled_back_in, paths: paths.collect() };
-            if self.location.replace(version, &record).await? {
+            let positions = Some(turned(heads.each_ref().map(position_of)));
+            if location.replace(version, &MergeRecord { positions, paths: paths.collect() }).await?
+            {
                 return Ok(());
             }
         }
         Err(VolumeError::Busy)
-    }
-}
-
-impl Location {
-    async fn read(&self) -> Result<(MergeRecord, Option<Version>), VolumeError> {
-        let Some(stored) = self.store.read_if_present(&self.key.to_string()).await? else {
-            return Ok(Default::default());
-        };
-        let url = format!("{}/{}", self.store.url()?, self.key);
-        let record = self
-            .key
-            .decode(&self.framing, &stored.bytes)
-            .map_err(|why| VolumeError::DamagedObject(url, why))?;
-        Ok((record, Some(stored.version)))
-    }
-
-    /// Returns `false` if the stored record is no longer of that `version`.
-    async fn replace(
-        &self,
-        version: Option<Version>,
-        record: &MergeRecord,
-    ) -> Result<bool, VolumeError> {
-        let body = self.key.encode(&self.framing, record);
-        Ok(swap(&self.store, &self.key.to_string(), version, body.clone()).await? == Some(body))
     }
 }
 
@@ -156,18 +227,26 @@ fn copy_of(original: InodeSummary) -> InodeSummary {
     }
 }
 
-/// What `record` says of its target, which was last `rolled_back_in` that epoch.
-fn as_of(record: MergeRecord, rolled_back_in: Option<Epoch>) -> Paths {
+/// What `record` still says to the merge with this `number`, given `heads` that were read after it.
+async fn as_of(
+    record: MergeRecord,
+    (pair, heads): (&Pair, &[Head; 2]),
+    number: u64,
+) -> Result<Paths, VolumeError> {
     let by_path = |(path, it): (Vec<u8>, _)| (OsString::from_vec(path).into(), it);
     let mut paths = Paths::from_iter(record.paths.into_iter().map(by_path));
-    if record.rolled_back_in != rolled_back_in {
-        paths.values_mut().for_each(put_in_doubt);
+    match record.positions {
+        Some(positions) if pair.follows(heads, positions).await? => return Ok(paths),
+        Some(_) => {}
+        None => paths.values_mut().for_each(|it| it.standing.merged_in = number - 1),
     }
-    paths
+    paths.values_mut().for_each(doubt);
+    Ok(paths)
 }
 
-/// Takes the version that was merged for one that was only offered.
-fn put_in_doubt(path: &mut MergedPath) {
-    path.offered.extend(path.merged.take());
-    path.offered_in = path.offered_in.max(std::mem::take(&mut path.merged_in));
+/// Makes its base unknown.
+fn doubt(entry: &mut MergedPath) {
+    let Standing { merged_in, offered_in, is_doubted, .. } = &mut entry.standing;
+    (*merged_in, *is_doubted) = (std::mem::take(offered_in).max(*merged_in), true);
+    entry.offered.clear();
 }

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use futures::future::try_join;
+use futures::future::{OptionFuture, try_join, try_join3};
 use tarn_format::{
     Change, Digest, Entry, Head, InodeSummary, Key, Kind, Manifest, MergeKey, Part, Pin, PinKey,
     Value,
@@ -13,7 +13,8 @@ use tarn_format::{
 use tarn_store::Store;
 use tarn_upkeep::Tails;
 
-use super::record::{Location, Record};
+use super::pair::Pair;
+use super::record::Record;
 use crate::content::{Shape, digest_of, read_digest};
 use crate::diff::names_to_compare;
 use crate::inode::Inode;
@@ -25,6 +26,8 @@ use crate::{Measure, Problem, VolumeError};
 
 pub(super) struct Source {
     pub(super) theirs: State,
+    /// If that is a snapshot or a point, and so may be older than what has been merged, its volume as it is now.
+    pub(super) present: Option<State>,
     /// Its chunks are readable for as long as the fork's pin stays, except those that were only in the parent's lanes.
     pub(super) start: State,
     /// What the start has in common with the target.
@@ -32,43 +35,28 @@ pub(super) struct Source {
 }
 
 impl Source {
-    /// Also gives the record of the two volumes' merges, which may be newer than `theirs`.
+    /// Also gives the record of the two volumes' merges.
     pub(super) async fn open(
-        theirs: State,
-        (target_store, target_head): (&Store, &Head),
+        source: &Store,
+        target: &Store,
     ) -> Result<(Self, Record), VolumeError> {
-        let target_url = target_store.url()?;
-        let (store, target) = (&theirs.store, Lineage::of(target_url, target_head));
-        let (common, volume) = (theirs.lineage.common(&target)?, theirs.lineage.volume());
-        // A fork that takes in its ancestor's work has all that the ancestor did before they parted.
-        let (fork, keeper) = match target.descent_from(volume).as_deref() {
-            Some([]) => return Err(VolumeError::SameVolume),
-            Some([first, ..]) => (*first, target_url),
-            None => (volume, &*volume.url),
-        };
-        // Nothing is read or written through a store before its head, which says where its ancestors are and how to encrypt.
-        let open = async |url: &str| {
-            if url == store.url()? && !store.is_head_fixed() {
-                return Ok((store.clone(), theirs.view.head.clone()));
-            }
-            let relative = store.relative(url)?;
-            current_head(&relative).await.map(|head| (relative, head))
-        };
-        let (fork, keeper) = try_join(open(&fork.url), open(keeper)).await?;
-        let (keeper, ids) = ((&keeper.0, &keeper.1), (volume.id, target_head.fork_id()));
-        let is_descendant = theirs.lineage.descent_from(target.volume()).is_some();
-        let other_keeper = if is_descendant { keeper } else { (target_store, target_head) };
-        let locations =
-            [(keeper, ids), (other_keeper, (ids.1, ids.0))].map(|((store, head), (from, to))| {
-                Location {
-                    store: store.clone(),
-                    framing: head.framing(),
-                    key: MergeKey::Record(from, to),
-                }
-            });
-        let (start, record) =
-            try_join(start_of(fork, &theirs), Record::read(locations, target_head)).await?;
-        Ok((Self { theirs, start, common }, record))
+        let (mut theirs, head) = try_join(State::take(source), current_head(target)).await?;
+        let pair = Pair::of(&theirs, (target, &head)).await?;
+        let (starter, common) = (pair.starter().clone(), pair.common);
+        let (start, record) = try_join(start_of(starter, &theirs), Record::read(pair)).await?;
+        // A source that was older than the record would seem to have taken back what has been merged since.
+        let latest = (!record.is_empty()).then(|| State::take(&record.pair.stores[0]));
+        let mut present = OptionFuture::from(latest).await.transpose()?;
+        if theirs.is_present() {
+            theirs = present.take().unwrap_or(theirs);
+        }
+        let latest = present.as_ref().or(Some(&theirs).filter(|it| it.is_present()));
+        if latest
+            .is_some_and(|it| it.view.head.rolled_back_in != record.positions[0].rolled_back_in)
+        {
+            return Err(VolumeError::Overtaken);
+        }
+        Ok((Self { theirs, present, start, common }, record))
     }
 
     /// Every path at which the fork may differ from its start.
@@ -78,12 +66,12 @@ impl Source {
         Ok(names.into_iter().map(|(path, _)| path).collect())
     }
 
-    /// What `name` is in the start and in the fork, given what its directory is in each.
+    /// What `name` is in the start, in the fork and in its present, given what its directory is in each.
     pub(super) async fn child(
         &self,
-        [in_start, in_theirs]: [Option<Entry>; 2],
+        [in_start, in_theirs, in_present]: [Option<Entry>; 3],
         name: &OsStr,
-    ) -> Result<[Option<Entry>; 2], VolumeError> {
+    ) -> Result<[Option<Entry>; 3], VolumeError> {
         let read = async |state: &State, parent: Option<Entry>| {
             let Some(Entry { ino, kind: Kind::Directory }) = parent else { return Ok(None) };
             let key = Key::new(ino, Part::Entry(name.as_bytes()));
@@ -91,7 +79,15 @@ impl Source {
             let entry = value.map(|value| Entry::decode(&value)).transpose();
             entry.map_err(|_| VolumeError::Damaged(Problem::Undecodable(key)))
         };
-        Ok(try_join(read(&self.start, in_start), read(&self.theirs, in_theirs)).await?.into())
+        let present = async {
+            match &self.present {
+                Some(present) => read(present, in_present).await,
+                None => Ok(None),
+            }
+        };
+        Ok(try_join3(read(&self.start, in_start), read(&self.theirs, in_theirs), present)
+            .await?
+            .into())
     }
 
     /// Whether two versions of a path are known to hold the same.

@@ -1,25 +1,21 @@
-//! Putting a merge's copies in place, without losing a save that is made meanwhile.
+//! Putting a merge's copies in place, and taking away what the fork has removed, without losing a save.
 //!
-//! No call replaces a file only if it is unchanged. So a *step* exchanges a copy for what is at its path, which moves that
-//! into the private directory, where no new `open` finds it. The step is then *settled*: what came out is dropped only
-//! if it is as the merge had seen it, and otherwise goes back.
-//!
-//! The steps are written down first, and settling goes only by what is where. So it can be repeated after a kill.
+//! A file leaves its path only by a rename that the daemon makes conditional on its [`Stamp`], and a directory only by
+//! `rmdir`. So the private directory never holds a save, and whoever finds it abandoned may remove it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, RenameFlags, linkat, renameat_with, unlinkat};
+use rustix::fs::{AtFlags, RenameFlags, renameat, renameat_with, unlinkat};
 use rustix::io::Errno;
-use serde::{Deserialize, Serialize};
-use tarn_format::Kind;
+use tarn_format::Stamp;
 
+use super::decision::Plan;
 use super::target::{Found, Tree};
 use crate::VolumeError;
 use crate::error::At;
@@ -27,261 +23,222 @@ use crate::guarded_path::path_of;
 use crate::lookup::each;
 use crate::restore::placing::open_up;
 
-/// The file that lists the steps.
-const LIST: &str = "steps";
-/// How much of its name a file keeps when it is set aside.
-const STEM_BYTES_MAX: usize = 200;
+/// A writer that has stalled is back, or has been given up, well within this many rests.
+const RESTS_MAX: usize = 300;
+const REST: Duration = Duration::from_millis(200);
 
-/// What shows that a file or a tree has not been changed.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Stamp {
-    ino: u64,
-    /// If it is a directory that its owner may not write, and so cannot move, its mode.
-    closed_mode: Option<u16>,
-    sum: u128,
+/// The stamp of each file that is to be replaced or removed, by its row.
+pub(super) type Stamps = BTreeMap<usize, Stamp>;
+/// The rows that have not been merged, each with its error unless it has been changed meanwhile.
+pub(super) type Missed = BTreeMap<usize, Option<io::Error>>;
+
+pub(super) struct Steps<'a> {
+    pub(super) tree: &'a Tree,
+    pub(super) plan: &'a Plan,
+    pub(super) private: Private,
+    pub(super) stamps: Stamps,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Step {
-    pub(super) path: OsString,
-    pub(super) old: Option<Stamp>,
-    pub(super) new: Option<Stamp>,
+/// The directory with the copies. Each step finds it by name, so none is taken once another merge has begun to remove it.
+#[derive(Clone)]
+pub(super) struct Private {
+    pub(super) name: String,
+    /// Whoever owns the tree could put another in its place.
+    pub(super) ino: u64,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Fate {
-    Merged,
-    /// The path has what the target's programs left there.
-    Unmerged,
-    /// It has too, but both the old file and the copy have been saved to. This is where the other one is.
-    SetAside(PathBuf),
-}
-
-pub(super) struct Steps {
-    target: Tree,
-    private: Tree,
-    /// Tells this merge from all others.
-    nonce: String,
-    list: Vec<Step>,
-}
-
-impl Stamp {
-    /// All its paths are yet to be added, the top's own included.
-    pub(super) fn of_top(top: &Found) -> Self {
-        let is_closed = top.is_directory() && top.shape.mode & 0o700 != 0o700;
-        Self { ino: top.ino, closed_mode: is_closed.then_some(top.shape.mode), sum: 0 }
-    }
-
-    pub(super) fn add(&mut self, below: &Path, found: &Found) {
-        self.sum = self.sum.wrapping_add(found.stamp(below));
+impl Private {
+    fn open(&self, tree: &Tree) -> io::Result<File> {
+        match tree.find(self.name.as_ref())? {
+            Some(found) if found.metadata()?.ino() == self.ino => Ok(found),
+            _ => Err(io::Error::other("the merge's private directory has been taken away")),
+        }
     }
 }
 
-impl Fate {
-    pub(super) fn aside(self) -> Option<PathBuf> {
-        if let Self::SetAside(path) = self { Some(path) } else { None }
-    }
+/// They stand for the files as the plan saw them only if [`Plan::overtaken_in`] finds nothing afterwards.
+pub(super) async fn read_stamps(tree: &Tree, plan: &Plan) -> Result<Stamps, VolumeError> {
+    let read = |tree: &Tree, path: &Path| {
+        let mut value = [0; 8];
+        let Some(file) = tree.find(path)? else { return Ok(Stamp(0)) };
+        match rustix::fs::getxattr(path_of(&file), Stamp::XATTR, &mut value) {
+            Err(Errno::OPNOTSUPP) => {
+                let why = "its daemon is too old to replace a file safely. Run `tarn upgrade` on that mount";
+                Err(io::Error::new(io::ErrorKind::Unsupported, why))
+            }
+            Err(Errno::STALE | Errno::NOENT) => Ok(Stamp(0)),
+            outcome => Ok(outcome.map(|_| Stamp(u64::from_le_bytes(value)))?),
+        }
+    };
+    let stamp = async |row: usize| {
+        let path = &plan.rows[row].path;
+        patiently(tree, path, read).await.at(&tree.path().join(path)).map(|stamp| (row, stamp))
+    };
+    // This also finds a database that stays, and is in use.
+    let mut files = BTreeSet::from_iter(plan.rows_that_go().chain(plan.rows_of_databases()));
+    files.retain(|row| plan.rows[*row].ours.as_ref().is_some_and(|it| !it.is_directory()));
+    Ok(each(files, stamp).await?.into_iter().collect())
 }
 
-impl Steps {
-    pub(super) fn new(
-        target: &Tree,
-        private: &File,
-        nonce: &str,
-        list: Vec<Step>,
-    ) -> Result<Arc<Self>, VolumeError> {
-        let (private, nonce) = (target.beside(private)?, nonce.to_owned());
-        Ok(Arc::new(Self { target: target.clone(), private, nonce, list }))
-    }
+impl Steps<'_> {
+    /// Takes every step. Removals come after the new names, so a renamed file always has one.
+    pub(super) async fn take(&self) -> Missed {
+        let (plan, rows) = (self.plan, &self.plan.rows);
+        let (late, early): (Vec<_>, Vec<_>) = (0..plan.units.len())
+            .filter(|unit| rows[plan.units[*unit].start].theirs.is_some())
+            .partition(|unit| rows[plan.units[*unit].start].ours_is_directory());
+        let (directories, files): (Vec<_>, Vec<_>) =
+            plan.rows_that_go().partition(|row| rows[*row].ours_is_directory());
+        let mut by_depth = BTreeMap::<_, Vec<_>>::new();
+        for row in directories {
+            by_depth.entry(rows[row].path.iter().count()).or_default().push(row);
+        }
 
-    /// Those that a merge had written down in `private` before it was killed.
-    pub(super) fn left_in(
-        target: &Tree,
-        private: &File,
-        nonce: &str,
-    ) -> Result<Arc<Self>, VolumeError> {
-        let read = |bytes: Vec<u8>| postcard::from_bytes(&bytes).map_err(io::Error::other);
-        let list = fs::read(path_of(private).join(LIST)).and_then(read).at(target.path())?;
-        Self::new(target, private, nonce, list)
-    }
-
-    pub(super) async fn write(&self) -> Result<(), VolumeError> {
-        let bytes = postcard::to_stdvec(&self.list).expect("they serialise");
-        let write = move |private: &Tree, _: &Path| {
-            let mut file = File::create_new(path_of(private.root()).join(LIST))?;
-            file.write_all(&bytes)?;
-            // Whatever the umask.
-            file.set_permissions(Permissions::from_mode(0o600))?;
-            file.sync_all()
-        };
-        self.private.run(Path::new(""), write).await
-    }
-
-    /// Takes every step, and gives the error of each that has failed. Removals come last, so a renamed file always has a name.
-    pub(super) async fn take(self: &Arc<Self>) -> Vec<Option<io::Error>> {
-        let mut failures = Vec::from_iter(self.list.iter().map(|_| None));
-        for removes in [false, true] {
-            let take = async |number: usize| {
-                let steps = self.clone();
-                let taken = self.target.try_on(Path::new(""), move |_, _| steps.take_one(number));
-                Ok::<_, Infallible>((number, taken.await.err()))
+        let mut missed = Missed::new();
+        let is_beside = |row: &usize| plan.database_of(*row).is_some();
+        let (units_beside, early): (Vec<_>, _) =
+            early.into_iter().partition(|unit| is_beside(&plan.units[*unit].start));
+        self.place_all(early, &mut missed).await;
+        let closed = |row: &usize| rows[*row].ours.as_ref().is_some_and(|it| it.shape.is_closed());
+        for level in by_depth.values() {
+            let open = |row| self.on_directory(row, |_, _, it| open_up(it).map(drop));
+            note(level.iter().copied().filter(closed), open, &mut missed).await;
+        }
+        let (mut beside, removed): (Vec<_>, Vec<_>) =
+            files.into_iter().filter(|row| rows[*row].theirs.is_none()).partition(is_beside);
+        note(removed, |row| self.remove_file(row), &mut missed).await;
+        // The files beside a database follow it, or stay with it.
+        let starts = units_beside.iter().map(|unit| plan.units[*unit].start);
+        for row in starts.chain(beside.iter().copied()) {
+            if plan.database_of(row).is_some_and(|it| missed.contains_key(&it)) {
+                missed.insert(row, None);
+            }
+        }
+        beside.retain(|row| !missed.contains_key(row));
+        note(beside, |row| self.remove_file(row), &mut missed).await;
+        self.place_all(units_beside, &mut missed).await;
+        for level in by_depth.values().rev() {
+            note(level.iter().copied(), |row| self.on_directory(row, remove), &mut missed).await;
+            let left = level.iter().copied().filter(|row| closed(row) && missed.contains_key(row));
+            let close = |row: usize| {
+                let mode = rows[row].ours.as_ref().map_or(0, |it| it.shape.mode);
+                self.on_directory(row, move |_, _, it| set_mode(it, mode))
             };
-            let due = (0..self.list.len()).filter(|it| self.list[*it].new.is_none() == removes);
-            let Ok(taken) = each(due, take).await;
-            for (number, error) in taken {
-                failures[number] = error.filter(|error| !is_overtaken(error));
-            }
+            note(left, close, &mut Missed::new()).await;
         }
-        failures
+        self.place_all(late, &mut missed).await;
+        missed
     }
 
-    /// Gives the fate of each step. The private directory then holds nothing that is needed.
-    pub(super) async fn settle(self: &Arc<Self>) -> Result<Vec<Fate>, VolumeError> {
-        let settle = |number: usize| {
-            let steps = self.clone();
-            self.target.run(self.list[number].path.as_ref(), move |_, path| {
-                let fate = steps.settle_one(number)?;
-                steps.close(path, &steps.list[number]).map(|()| fate)
-            })
+    async fn place_all(&self, units: Vec<usize>, missed: &mut Missed) {
+        let units =
+            BTreeMap::from_iter(units.into_iter().map(|it| (self.plan.units[it].start, it)));
+        let rows = Vec::from_iter(units.keys().copied().filter(|row| !missed.contains_key(row)));
+        note(rows, |row| self.place(row, units[&row]), missed).await;
+    }
+
+    /// Moves the copy of `unit` to the path of its first `row`.
+    async fn place(&self, row: usize, unit: usize) -> io::Result<()> {
+        let (path, stamp) = (&self.plan.rows[row].path, self.stamps.get(&row));
+        let (mut copy, mut flags) = (unit.to_string(), RenameFlags::NOREPLACE);
+        if let Some(stamp) = stamp {
+            let (private, old, new) = (self.private.clone(), copy, stamp.name(row));
+            (copy, flags) = (new.clone(), RenameFlags::EXCHANGE);
+            let name = move |tree: &Tree, _: &Path| {
+                let private = private.open(tree)?;
+                io::Result::Ok(renameat(&private, old, &private, new)?)
+            };
+            self.tree.try_on(path, name).await?;
+        }
+        let private = self.private.clone();
+        let place = move |tree: &Tree, path: &Path| {
+            let (parent, name) = tree.parent_of(path)?;
+            Ok(renameat_with(private.open(tree)?, &copy, parent, name, flags)?)
         };
-        each(0..self.list.len(), settle).await
-    }
-
-    fn take_one(&self, number: usize) -> io::Result<()> {
-        let (Step { path, old, new }, slot) = (&self.list[number], number.to_string());
-        let (private, (parent, name)) =
-            (self.private.root(), self.target.parent_of(path.as_ref())?);
-        if let Some(old) = old {
-            let inode = self.target.get(path.as_ref())?;
-            let found = Found::of(&inode)?;
-            if found.ino != old.ino
-                || !found.is_directory() && found.stamp(Path::new("")) != old.sum
-            {
-                return Ok(());
+        patiently(self.tree, path, place).await?;
+        let shape = self.plan.rows[row].theirs.as_ref().map(|it| &it.shape);
+        // It had to be open to be moved.
+        match shape.filter(|it| it.is_closed()).map(|it| it.mode) {
+            Some(mode) => {
+                self.tree.try_on(path, move |it, path| set_mode(&it.get(path)?, mode)).await
             }
-            if old.closed_mode.is_some() {
-                open_up(&inode)?;
-            }
+            None => Ok(()),
         }
-        Ok(match (old, new) {
-            (None, _) => renameat_with(private, slot, parent, name, RenameFlags::NOREPLACE),
-            (_, None) => renameat_with(parent, name, private, slot, RenameFlags::NOREPLACE),
-            _ => renameat_with(private, slot, parent, name, RenameFlags::EXCHANGE),
-        }?)
     }
 
-    fn settle_one(&self, number: usize) -> io::Result<Fate> {
-        let (Step { old, new, .. }, private) = (&self.list[number], self.private.root());
-        // What is on its way back has a name of its own, since a copy that has been in place may hold a save too.
-        let (slot, back) =
-            (PathBuf::from(number.to_string()), PathBuf::from(format!("{number}-back")));
-        match self.private.look(&slot)? {
-            Some(found) if new.is_some_and(|new| new.ino == found.ino) => {
-                return Ok(Fate::Unmerged);
-            }
-            Some(_) if self.is_unchanged(&self.private, &slot, *old, number)? => {
-                return Ok(Fate::Merged);
-            }
-            Some(_) => renameat_with(private, &slot, private, &back, RenameFlags::NOREPLACE)?,
-            None if self.private.find(&back)?.is_some() => {}
-            None if old.is_none() => return Ok(Fate::Merged),
-            None => return Ok(Fate::Unmerged),
-        }
-        self.give_back(number, &back)
-    }
-
-    fn give_back(&self, number: usize, back: &Path) -> io::Result<Fate> {
-        let (Step { path, new, .. }, private) = (&self.list[number], self.private.root());
-        let path = Path::new(path);
-        let rename = |path: &Path, flags| -> io::Result<bool> {
-            let renamed = self
-                .target
-                .parent_of(path)
-                .and_then(|(parent, name)| Ok(renameat_with(private, back, parent, name, flags)?));
-            match renamed {
-                Err(error) if is_overtaken(&error) => Ok(false),
-                outcome => outcome.map(|()| true),
-            }
+    async fn remove_file(&self, row: usize) -> io::Result<()> {
+        let (private, new) = (self.private.clone(), self.stamps[&row].name(row));
+        let remove = move |tree: &Tree, path: &Path| {
+            let (parent, name) = tree.parent_of(path)?;
+            Ok(renameat_with(parent, name, private.open(tree)?, &new, RenameFlags::NOREPLACE)?)
         };
-        if new.is_none() && rename(path, RenameFlags::NOREPLACE)? {
-            return Ok(Fate::Unmerged);
-        }
-        if self.is_unchanged(&self.target, path, *new, number)?
-            && rename(path, RenameFlags::EXCHANGE)?
-        {
-            // This gives a save that is under way time to arrive.
-            self.target.root().sync_all()?;
-        }
-        if self.is_unchanged(&self.private, back, *new, number)? {
-            return Ok(Fate::Unmerged);
-        }
-        let stem = path.file_name().unwrap_or_default().as_bytes();
-        let mut name = OsStr::from_bytes(&stem[..stem.len().min(STEM_BYTES_MAX)]).to_owned();
-        name.push(format!(".tarn-saved-{}-{number}", self.nonce));
-        for aside in [path.with_file_name(&name), name.into()] {
-            if rename(&aside, RenameFlags::NOREPLACE)? {
-                return Ok(Fate::SetAside(aside));
-            }
-        }
-        Err(Errno::EXIST.into())
+        patiently(self.tree, &self.plan.rows[row].path, remove).await
     }
 
-    /// Whether the file or the tree at `top` has `stamp`, counting the writes that other mounts have yet to commit.
-    fn is_unchanged(
+    /// Does `work` on the directory of `row`, if it is still the one that the plan saw.
+    async fn on_directory(
         &self,
-        tree: &Tree,
-        top: &Path,
-        stamp: Option<Stamp>,
-        number: usize,
-    ) -> io::Result<bool> {
-        let Some(expected) = stamp else { return Ok(false) };
-        let (mut stamp, mut pending) = (Stamp { sum: 0, ..expected }, vec![PathBuf::new()]);
-        while let Some(below) = pending.pop() {
-            let path = PathBuf::from_iter(top.iter().chain(&below));
-            let Some(inode) = tree.find(&path)? else { return Ok(false) };
-            if inode.metadata()?.is_file() && !self.has_commits_of(&inode, number)? {
-                return Ok(false);
-            }
-            let found = Found::of(&inode)?;
-            stamp.add(&below, &found);
-            if found.shape.kind == Kind::Directory {
-                pending.extend(tree.list(&path)?.into_iter().map(|name| below.join(name)));
-            }
-        }
-        Ok(stamp.sum == expected.sum)
-    }
-
-    /// Has every mount commit its writes to `file`, and returns `false` if one cannot. A link does that, and unlike an
-    /// `fsync` it waits for no store, and does not use up the report of a loss.
-    fn has_commits_of(&self, file: &File, number: usize) -> io::Result<bool> {
-        let (private, name) = (self.private.root(), format!("{number}-probe"));
-        loop {
-            match linkat(CWD, path_of(file), private, &name, AtFlags::SYMLINK_FOLLOW) {
-                Ok(()) => return Ok(unlinkat(private, &name, AtFlags::empty()).map(|()| true)?),
-                // A merge that was killed has left it.
-                Err(Errno::EXIST) => unlinkat(private, &name, AtFlags::empty())?,
-                // It is another user's, whom the caller cannot ask.
-                Err(Errno::PERM) => return Ok(true),
-                Err(Errno::IO | Errno::NOENT) => return Ok(false),
-                Err(error) => return Err(error.into()),
-            }
-        }
-    }
-
-    /// Takes back the rights that a directory at `path` was given so that it could move.
-    fn close(&self, path: &Path, Step { old, new, .. }: &Step) -> io::Result<()> {
-        for (ino, mode) in old.iter().chain(new).filter_map(|it| Some((it.ino, it.closed_mode?))) {
-            let Some(directory) = self.target.find(path)? else { break };
-            let found = Found::of(&directory)?;
-            if (found.ino, found.shape.mode) == (ino, mode | 0o700) {
-                fs::set_permissions(path_of(&directory), Permissions::from_mode(mode.into()))?;
-            }
-        }
-        Ok(())
+        row: usize,
+        work: impl FnOnce(&Tree, &Path, &File) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let row = &self.plan.rows[row];
+        let ino = row.ours.as_ref().map(|it| it.ino);
+        let work = move |tree: &Tree, path: &Path| match tree.get(path)? {
+            directory if Some(Found::of(&directory)?.ino) == ino => work(tree, path, &directory),
+            _ => Err(Errno::CANCELED.into()),
+        };
+        self.tree.try_on(&row.path, work).await
     }
 }
 
-/// Whether a rename has failed because somebody has changed the names that it concerns.
+/// Takes a `step` for each of `rows`, and notes those that fail.
+async fn note<F: Future<Output = io::Result<()>>>(
+    rows: impl IntoIterator<Item = usize>,
+    step: impl Fn(usize) -> F,
+    missed: &mut Missed,
+) {
+    let Ok(taken) = each(rows, async |row| Ok::<_, Infallible>((row, step(row).await))).await;
+    for (row, error) in taken.into_iter().filter_map(|(row, it)| Some((row, it.err()?))) {
+        missed.entry(row).or_insert(Some(error).filter(|error| !is_overtaken(error)));
+    }
+}
+
+/// Does `work`, once no writer of the volume is stalled.
+async fn patiently<T: Send + 'static>(
+    tree: &Tree,
+    path: &Path,
+    work: impl Fn(&Tree, &Path) -> io::Result<T> + Clone + Send + 'static,
+) -> io::Result<T> {
+    for _ in 0..RESTS_MAX {
+        match tree.try_on(path, work.clone()).await {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                tokio::time::sleep(REST).await
+            }
+            Err(error) if error.raw_os_error() == Some(libc::EBUSY) => {
+                let why =
+                    "a program has this database in use. End that, or leave it out with --exclude";
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
+            }
+            outcome => return outcome,
+        }
+    }
+    let why =
+        "a mount that has stalled may have unsaved writes to it. `tarn status` names that mount";
+    Err(io::Error::new(io::ErrorKind::ResourceBusy, why))
+}
+
+fn remove(tree: &Tree, path: &Path, _: &File) -> io::Result<()> {
+    let (parent, name) = tree.parent_of(path)?;
+    Ok(unlinkat(parent, name, AtFlags::REMOVEDIR)?)
+}
+
+fn set_mode(directory: &File, mode: u16) -> io::Result<()> {
+    fs::set_permissions(path_of(directory), Permissions::from_mode(mode.into()))
+}
+
+/// Whether a step has failed because somebody has changed what it concerns.
 fn is_overtaken(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::EXIST | Errno::NOTDIR))
+    use Errno as E;
+    let errno = Errno::from_io_error(error);
+    matches!(errno, Some(E::CANCELED | E::NOENT | E::EXIST | E::NOTDIR | E::NOTEMPTY))
 }

@@ -5,7 +5,6 @@
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +16,7 @@ use tarn_format::{CHUNK_BYTES_MAX, Digest, Kind, Time};
 use tarn_host::blocking::Thread;
 
 use crate::VolumeError;
-use crate::content::{Digester, Shape, digest_of, is_copied};
+use crate::content::{Digester, Shape, is_copied};
 use crate::error::At;
 use crate::guarded_path::path_of;
 use crate::source::{changed, data_ranges, kind_of, modified, read_xattrs};
@@ -171,17 +170,5 @@ impl Found {
     pub(super) fn is_still(&self, earlier: &Self) -> bool {
         self == earlier
             || self.is_directory() && (self.ino, &self.shape) == (earlier.ino, &earlier.shape)
-    }
-
-    /// What it adds to the stamp of a tree in which it is at `path`. A merge's own calls move change times, and give an
-    /// owner the rights to a directory, so those do not count.
-    pub(super) fn stamp(&self, path: &Path) -> u128 {
-        let (shape, modified) = match self.is_directory() {
-            true => (&Shape { mode: self.shape.mode | 0o700, ..self.shape.clone() }, 0),
-            false => (&self.shape, self.modified),
-        };
-        let digest =
-            digest_of(&(path.as_os_str().to_owned().into_vec(), self.ino, shape, modified));
-        u128::from_le_bytes(digest.as_chunks().0[0])
     }
 }

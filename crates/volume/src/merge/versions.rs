@@ -1,62 +1,60 @@
-//! What a merge adds to its [`Record`].
+//! What a merge adds to its [record](super::record).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use tarn_format::{InodeSummary, Kind, MergedPath};
+use tarn_format::{Digest, Ino, InodeSummary, Kind};
 
 use super::decision::Plan;
-use super::record::Record;
 use super::source::Source;
 use crate::VolumeError;
+use crate::content::{Shape, digest_of};
 use crate::inode::Inode;
 use crate::lookup::each;
 
 /// For each row that has news, what the record is to say that the fork had.
 pub(super) type Versions = BTreeMap<usize, Option<InodeSummary>>;
 
-impl Record {
-    /// Notes the versions that are about to be put in place.
-    pub(super) async fn offer(
-        &self,
-        subtree: &Path,
-        plan: &Plan,
-        versions: &Versions,
-    ) -> Result<(), VolumeError> {
-        self.update(|paths| {
-            for (row, version) in versions.iter().filter(|(row, _)| plan.is_taken[**row]) {
-                let row = &plan.rows[*row];
-                let entry = paths.entry(subtree.join(&row.path)).or_default();
-                entry.offered.retain(|it| it != version && row.offered.contains(it));
-                entry.offered.push(version.clone());
-                entry.offered_in = self.number;
-            }
+/// For each path that has news, from the volume's root, the versions through which it is to pass in the target.
+pub(super) fn offers(
+    subtree: &Path,
+    plan: &Plan,
+    versions: &Versions,
+) -> Vec<(PathBuf, Vec<Option<InodeSummary>>)> {
+    let (going, opened) = (BTreeSet::from_iter(plan.rows_that_go()), |shape: &Shape| {
+        shape.is_closed().then(|| InodeSummary {
+            ino: Ino(0),
+            kind: Kind::Directory,
+            shape: digest_of(&Shape { mode: shape.mode | 0o700, ..shape.clone() }),
+            shape_of_copy: None,
+            extents: Digest::default(),
+            bytes: None,
         })
-        .await
-    }
+    });
+    let offer = |(number, version): (&usize, &Option<InodeSummary>)| {
+        let (row, mut passed) = (&plan.rows[*number], Vec::new());
+        if going.contains(number) && row.ours_is_directory() {
+            passed.extend(row.ours.as_ref().and_then(|it| opened(&it.shape)).map(Some));
+            passed.extend(version.is_some().then_some(None));
+        }
+        if plan.is_taken[*number] {
+            passed.extend(row.theirs.as_ref().and_then(|it| opened(&it.shape)).map(Some));
+            passed.push(version.clone());
+        }
+        (subtree.join(&row.path), passed)
+    };
+    versions.iter().map(offer).filter(|(_, passed)| !passed.is_empty()).collect()
+}
 
-    /// Makes `versions` the base of the next merge, except in the rows that are `unmerged`.
-    pub(super) async fn settle(
-        &self,
-        subtree: &Path,
-        plan: &Plan,
-        versions: &Versions,
-        unmerged: &BTreeSet<usize>,
-    ) -> Result<(), VolumeError> {
-        let received = self.received_paths();
-        self.update(|paths| {
-            for (row, version) in versions.iter().filter(|(row, _)| !unmerged.contains(row)) {
-                let (row, merged) = (&plan.rows[*row], Some(version.clone()));
-                let (path, merged_in) = (subtree.join(&row.path), self.number);
-                let is_start = version.as_ref() == row.start.as_ref().map(|it| &it.summary);
-                match is_start && !received.contains(&path) {
-                    true => paths.remove(&path),
-                    false => paths.insert(path, MergedPath { merged, merged_in, ..<_>::default() }),
-                };
-            }
-        })
-        .await
-    }
+/// The same paths with their new bases, except in the rows that are `unmerged`.
+pub(super) fn bases(
+    subtree: &Path,
+    plan: &Plan,
+    versions: &Versions,
+    unmerged: &BTreeSet<usize>,
+) -> Vec<(PathBuf, Option<InodeSummary>)> {
+    let merged = versions.iter().filter(|(row, _)| !unmerged.contains(row));
+    merged.map(|(row, version)| (subtree.join(&plan.rows[*row].path), version.clone())).collect()
 }
 
 /// It reads the bytes that the fork may not keep, or that the target has never had.

@@ -32,7 +32,6 @@ pub(crate) struct Scratch {
 /// One whose command was killed after it had [kept](Scratch::keep) it.
 pub(crate) struct Kept {
     pub(crate) scratch: Scratch,
-    pub(crate) directory: File,
     _lock: File,
 }
 
@@ -84,8 +83,8 @@ impl Scratch {
         remove(parent, self.name_with(LOCK).as_ref())
     }
 
-    /// Gives the directory and the lock if it had been kept.
-    fn remove_if_abandoned(&self, parent: &File) -> io::Result<Option<(File, File)>> {
+    /// Gives the lock if it had been kept.
+    fn remove_if_abandoned(&self, parent: &File) -> io::Result<Option<File>> {
         let mut lock = self.open_lock(parent, OFlags::RDONLY | OFlags::NONBLOCK)?;
         let found = lock.metadata()?;
         if !found.is_file()
@@ -109,8 +108,8 @@ impl Scratch {
         if open(COPYING)?.is_some() {
             self.rename(parent, DISCARDED)?;
         }
-        if let Some(directory) = open("")? {
-            return Ok(Some((directory, lock)));
+        if open("")?.is_some() {
+            return Ok(Some(lock));
         }
         if let Some(directory) = open(DISCARDED)? {
             let mut entries = fs::read_dir(path_of(&directory))?;
@@ -143,9 +142,7 @@ pub(crate) fn clear_abandoned(parent: &File, prefix: &str) -> Vec<Kept> {
     for name in Vec::from_iter(names.filter(|name: &String| name.starts_with(prefix))) {
         let scratch = Scratch { name };
         match scratch.remove_if_abandoned(parent) {
-            Ok(found) => {
-                kept.extend(found.map(|(directory, _lock)| Kept { scratch, directory, _lock }))
-            }
+            Ok(found) => kept.extend(found.map(|_lock| Kept { scratch, _lock })),
             Err(error) => tracing::info!("leaving {}: {error}", scratch.name),
         }
     }

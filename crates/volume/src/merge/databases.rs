@@ -1,0 +1,58 @@
+//! A SQLite database and the files beside it, which make sense only together.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use tarn_format::Kind;
+
+use super::rows::{Row, Verdict};
+use crate::content::Shape;
+
+const ENDINGS: [&str; 3] = ["-wal", "-journal", "-shm"];
+const NAME_BYTES_MAX: usize = 255;
+/// Every size of page is a multiple of this.
+const PAGE_BYTES_MIN: u64 = 512;
+
+/// The database that `path` would belong to by its name alone.
+pub(super) fn beside(path: &Path) -> Option<PathBuf> {
+    let name = path.file_name()?.as_bytes();
+    let stem = ENDINGS.iter().find_map(|ending| name.strip_suffix(ending.as_bytes()))?;
+    (!matches!(stem, b"" | b"." | b"..")).then(|| path.with_file_name(OsStr::from_bytes(stem)))
+}
+
+/// The paths of the database that `path` is or belongs to, and of the files beside that.
+pub(super) fn files_with(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let database = beside(path).unwrap_or(path.into()).into_os_string();
+    [""].into_iter().chain(ENDINGS).filter_map(move |ending| {
+        let path = PathBuf::from(OsString::from_iter([&*database, ending.as_ref()]));
+        (path.file_name()?.len() <= NAME_BYTES_MAX).then_some(path)
+    })
+}
+
+/// Whether either side has a file of whole pages there.
+pub(super) fn may_be_one(row: &Row) -> bool {
+    let has_pages =
+        |it: &Shape| it.kind == Kind::File && it.size > 0 && it.size.is_multiple_of(PAGE_BYTES_MIN);
+    row.ours.iter().map(|it| &it.shape).chain(row.theirs.iter().map(|it| &it.shape)).any(has_pages)
+}
+
+/// Has the judged `rows` of one database come all from one side.
+pub(super) fn bind(rows: &mut [Row]) {
+    let is_theirs = |row: &Row| matches!(row.verdict, Verdict::Changed | Verdict::Conflict);
+    let is_unsaved = rows.iter().any(|row| row.verdict == Verdict::Unsaved);
+    // A merge that was killed may have brought some of them.
+    let has_theirs = rows
+        .iter()
+        .any(|row| row.verdict == Verdict::Agreed || is_theirs(row) || !row.offered.is_empty());
+    let has_ours = rows.iter().any(|row| !row.has_base);
+    for row in rows {
+        row.is_bound = true;
+        let differs = is_theirs(row) || row.verdict == Verdict::Unchanged && !row.has_base;
+        if is_unsaved && row.verdict != Verdict::Unchanged {
+            row.verdict = Verdict::Unsaved;
+        } else if !is_unsaved && differs && has_theirs && has_ours {
+            row.verdict = Verdict::Conflict;
+        }
+    }
+}
