@@ -3,13 +3,15 @@ import os
 import threading
 import time
 
+from rig import may_fail
+
 
 def run(rig):
     rig.start(latency="5")
     a, data = rig.mount("a"), os.urandom(1 << 20) * 400
     rig.control(bandwidth_mb=1)
     file = os.open(a / "file", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
-    threading.Thread(target=os.write, args=(file, data), daemon=True).start()
+    threading.Thread(target=may_fail(os.write), args=(file, data), daemon=True).start()
     deadline = time.monotonic() + 8
     while time.monotonic() < deadline and not rig.findings:
         began = time.monotonic()
