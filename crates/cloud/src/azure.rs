@@ -16,6 +16,8 @@ pub(crate) const PREFIX: &str = "AZURE_";
 pub(crate) const ALLOW_HTTP: &str = "AZURE_ALLOW_HTTP";
 pub(crate) const TOKEN_FILE: &str = "AZURE_FEDERATED_TOKEN_FILE";
 pub(crate) const CONNECTION_STRING: &str = "AZURE_STORAGE_CONNECTION_STRING";
+/// A service that gives tokens, and its secret. These alone lack the prefix.
+pub(crate) const TOKEN_SERVICE: [&str; 2] = ["IDENTITY_ENDPOINT", "IDENTITY_HEADER"];
 
 // The variables that give each setting. The first is the library's name for it, and the first that is set wins.
 pub(crate) const ACCOUNT: &[&str] = &["AZURE_STORAGE_ACCOUNT_NAME", "AZURE_STORAGE_ACCOUNT"];
@@ -31,7 +33,7 @@ const IDENTITY: &[&[&str]] = &[
     &["AZURE_CLIENT_SECRET"],
     &[TOKEN_FILE],
     &["AZURE_AUTHORITY_HOST"],
-    &["AZURE_IDENTITY_ENDPOINT", "IDENTITY_ENDPOINT"],
+    &["AZURE_IDENTITY_ENDPOINT", TOKEN_SERVICE[0]],
     &["AZURE_USE_AZURE_CLI"],
 ];
 

@@ -25,6 +25,11 @@ use crate::replacement::Replacements;
 use crate::route::{Route, Way};
 use crate::transport::Connector;
 
+/// How the variables of the main store, of a fast log and of a copy's target begin.
+const AWS: &str = "AWS_";
+const LOG: &str = "TARN_LOG_";
+const TARGET: &str = "TARN_TARGET_";
+
 // The variables that give each setting. The first that is set wins.
 const REGION: &[&str] = &["AWS_REGION", "AWS_DEFAULT_REGION"];
 const ENDPOINT: &[&str] = &["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
@@ -123,12 +128,17 @@ impl StoreConfig {
         })
     }
 
+    /// Whether `variable` is one of those that hold a store's keys, or say where to get and send them.
+    pub fn may_give_keys(variable: &str) -> bool {
+        [AWS, azure::PREFIX, LOG, TARGET].iter().any(|start| variable.starts_with(start))
+            || azure::TOKEN_SERVICE.contains(&variable)
+    }
+
     /// The variables that another process needs to reach the store as these settings do.
     pub fn into_variables(mut self) -> BTreeMap<String, String> {
         self.variables.retain(|name, _| {
-            ["AWS_", azure::PREFIX, "TARN_LOG_", "SSL_CERT_"]
-                .iter()
-                .any(|start| name.starts_with(start))
+            Self::may_give_keys(name) && !name.starts_with(TARGET)
+                || name.starts_with("SSL_CERT_")
                 || name.to_ascii_uppercase().ends_with("_PROXY")
                 || ["HOME", "PATH"].contains(&name.as_str())
         });
@@ -147,13 +157,13 @@ impl StoreConfig {
     /// The settings for a volume's fast log: these, with each `TARN_LOG_X` in place of `AWS_X`.
     #[must_use]
     pub fn for_fast_log(&self) -> Self {
-        self.overridden_by("TARN_LOG_")
+        self.overridden_by(LOG)
     }
 
     /// The settings for the target of a copy: these, with each `TARN_TARGET_X` in place of `AWS_X`.
     #[must_use]
     pub fn for_target(&self) -> Self {
-        let mut target = self.overridden_by("TARN_TARGET_");
+        let mut target = self.overridden_by(TARGET);
         target.variables.retain(|name, _| !name.starts_with("TARN_LOG_"));
         target
     }

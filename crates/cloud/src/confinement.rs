@@ -55,7 +55,7 @@ impl Confinement {
         let mut route = config.into_variables();
         route.retain(|name, _| match setting(name) {
             Some(setting) => ROUTE_SETTINGS.contains(&setting) || is_azures_route(setting),
-            None => name != "HOME",
+            None => name != "HOME" && !StoreConfig::may_give_keys(name),
         });
         Self { route }
     }

@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, OnceLock};
 
 use tarn_api::Error;
-use tarn_cloud::KEY_VARIABLE;
+use tarn_cloud::{KEY_VARIABLE, StoreConfig};
 use tarn_format::{Keychain, SecretKey};
 
 use crate::failure::Failure;
@@ -71,6 +71,12 @@ fn sources_in_environment() -> Vec<Source> {
     let file = env::var_os(FILE_VARIABLE).map(|path| Source::File(path.into()));
     let command = env::var_os(COMMAND_VARIABLE).map(Source::Command);
     [file, command, env::var_os(KEY_VARIABLE).map(Source::Variable)].into_iter().flatten().collect()
+}
+
+/// This process's variables from which Tarn takes keys, whether a store's or a volume's.
+pub(crate) fn variables() -> impl Iterator<Item = String> {
+    let names = env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    names.filter(|name| name.starts_with(KEY_VARIABLE) || StoreConfig::may_give_keys(name))
 }
 
 /// Whether any of the variables is set.

@@ -17,8 +17,8 @@ use tarn_gate::{Barrier, Failure as GateFailure, Place, Plan, foreground};
 use self::login::Login;
 use crate::control::socket_folder;
 use crate::failure::Failure;
-use crate::preloading;
 use crate::wrapping::{Wrapper, fail, join_before_exec};
+use crate::{keys, preloading};
 
 /// Holds the device number of the run's mount. Believing it wrongly is safe: closes are then durable.
 const INSIDE: &str = "TARN_RUN";
@@ -37,7 +37,7 @@ Examples:
 pub(crate) struct Args {
     /// Any directory in the mount that the command writes to
     dir: PathBuf,
-    /// Run the command as this user, which takes root: a name, an id, or UID:GID
+    /// Run the command as this user, which takes root: a name, an id, or UID:GID. It gets no variable that holds keys
     #[arg(long, value_parser = Login::parse)]
     user: Option<Login>,
     /// Share one run, and its network, with this user's other commands on the mount that have --join
@@ -74,6 +74,9 @@ pub(crate) fn run(
     let preloading = preloading::variables(&wrapper.path).unwrap_or_default();
     let prepared = |own_filters| {
         let mut command = wrapper.command();
+        for variable in keys::variables().filter(|_| user.is_some()) {
+            command.env_remove(variable);
+        }
         command
             .envs(preloading.clone())
             .envs(preloading::harmless_filters(own_filters))
