@@ -86,7 +86,8 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How does `tarn run` stand between a command and its caller?](run.md) | A front takes its signals and keys, and a keeper relays what it says. |
 | [How is a run's network held at the gate?](run-network.md) | By relays out of a namespace in which every address is local. |
 | [How do we know that nothing leaves a run early?](run-observer.md) | An observer listens on 31 channels under faults, and each is sabotaged. |
-| [How does the daemon know who is in a run?](membership.md) | It decides once for each thread, and keeps a file open to tell when that has gone. |
+| [How does the daemon know who is in a run?](membership.md) | A member was born below its keeper. That is decided once for each thread. |
+| [Who decides that a run has ended?](fate-of-a-run.md) | The daemon, which is told before any member is killed. |
 | [How is input held on a cached mount?](run-input.md) | Each relay reads, asks the daemon, and passes on. A pipe is copied, and not taken. **Replaced**: [that mount is gone](withdrawing-cached-mounts.md). |
 | [How does a later command join a run?](joining-a-run.md) | It has its own keeper, and borrows the first one's network and gate. |
 | [Can a run defer `fsync`?](deferred-fsync.md) | On request. A database inside then commits at about a disk's rate. |

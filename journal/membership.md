@@ -46,3 +46,25 @@ With that gone, opening, reading and closing files in `/proc` is about 5% of the
 | `status`, for a thread's process | A first thread is recognised by `tgkill`, with no file. |
 | `status` and `cmdline`, to tell gVisor from others at each open for writing | Every member has a seccomp filter, so each open by Node's or uv's workers was handed to another thread. Those are now remembered. |
 | `syscall`, about five times for each new file | Kept. It tells which call is under way, and whether a security module hides the caller, which can change at an `exec`. |
+
+## Only what was born below a root
+
+The rules above grew one by one, and an independent hunt got past them in five ways: by a login that copies a member's limits, an earlier child of `tarn run`, a reused pid, a run that never began, and a login that clears `TARN_RUN`.
+Three lost an `fsync`. The tag, the maker's user and the keeper's bit were each something that an outsider could come to have.
+
+**Now each batch has one root, known by its pid and its start.** A keeper names itself by an ioctl on the run's descriptor. A member is what was born below the root.
+`tarn batch` may have had children before its `exec`, so below any root but a keeper a member needs the tag too. The tag alone proves nothing, and no rule looks at a user.
+
+| Other way | Why not |
+| --- | --- |
+| A cgroup for each run | It takes rights that a rootless run lacks, and systemd moves a login out of it. |
+| The run's network namespace | `nsenter` enters it, a sandbox leaves it, and a user who joins root's run never has it. |
+| A keeper for each batch, so that no tag is needed | A process more, and the command's parent would no longer be the `tarn batch` that scripts signal. |
+| The number of a pidfd's inode, for the root | It needs Linux 6.9. The start is read only for an ancestor whose pid is a root's. |
+
+**A wrong guess:** that descent from the keeper is enough. The first process of a pid namespace adopts the orphans of whoever has entered that with `nsenter`, so an outsider's daemon can come to descend from a member.
+`/proc` does not say who was adopted. So a child of such a process counts only if it has that one's session, which cannot be joined, and at least its seccomp filters, which cannot be shed.
+The cost is that a true member which calls `setsid` there, as a container's services do, waits for its closes. What remains is an outsider in the sandbox's own session, with as many filters, that orphans itself inside. In a batch it needs the tag too.
+
+**Cost.** A known thread costs what it did. A new one costs one read of its `status` if its parent is a known member, as before. A run's start makes two more requests.
+A run that 0.2.0 began has named no keeper. After an upgrade it is judged as a batch is, so its programs that have reset the tag, or outlived their `tarn run`, wait for their closes.

@@ -1,14 +1,15 @@
 //! The batches of `tarn batch` and `tarn run`: commands whose closes do not wait for the store.
 //!
 //! A batch lasts as long as the directory handle on which it was begun, so it cannot outlive the
-//! process that is to report its outcome. Its members carry its [`BatchTag`]. A close with any other
-//! tag, or with none, is durable as usual.
+//! process that is to report its outcome. Its members descend from its [`BatchRoot`], and are named to it by its
+//! [`BatchTag`]. Any other close is durable as usual.
 //!
 //! A *run* is a batch whose closes nobody outside may learn of until they are durable. Its gate holds its output at
 //! [`Batches::barrier`], and [`Outsiders`](crate::Outsiders) does the same for the volume.
 //!
 //! These are not the batches of the log, which are groups of transactions.
 
+mod failures;
 mod options;
 mod succession;
 
@@ -59,8 +60,28 @@ pub enum BatchKind {
 pub struct BatchMaker {
     /// Its real user.
     pub user: u32,
-    /// Its process, which lasts as long as the batch.
+    /// Its own process, until a run is given a keeper.
+    pub root: BatchRoot,
+}
+
+/// The process from which all of a batch's members descend. A batch can outlast it.
+#[derive(Clone, Copy, Default)]
+pub struct BatchRoot {
+    /// Its id.
     pub process: u32,
+    /// What tells it from a later process with that id. `None` if it is inherited from a daemon that did not record that.
+    pub started: Option<u64>,
+    /// Whether it holds a run's gate, behind which all its descendants are.
+    pub is_keeper: bool,
+}
+
+/// How the maker of a batch stands to an earlier one, which then answers for the new one's losses too.
+#[derive(Clone, Copy)]
+pub struct Outer {
+    /// The earlier one.
+    pub tag: BatchTag,
+    /// Only then is the new one behind the same gate.
+    pub is_member: bool,
 }
 
 #[derive(Default)]
@@ -85,6 +106,10 @@ struct Batch {
     has_lost_writes: bool,
     /// Whether a member has let go of lost writes without hearing of that, as by an exit. That ends a run.
     has_untold_loss: bool,
+    /// Whether it is a run whose gate has gone, or is going.
+    is_aborted: bool,
+    /// Whether a member's call has failed because this mount could not serve it.
+    has_failed_call: bool,
     _slot: Option<Slot>,
     _live: Option<LiveRun>,
 }
@@ -95,7 +120,7 @@ impl Batch {
     }
 
     fn is_ended_run(&self) -> bool {
-        self.has_untold_loss && self.spell.is_some()
+        (self.has_untold_loss || self.is_aborted) && self.spell.is_some()
     }
 }
 
@@ -108,7 +133,7 @@ pub struct Batches {
     gated: RwLock<BTreeMap<BatchTag, (Handle, Spell)>>,
     /// How many those are. It spares a mount with no run the lock.
     gated_count: AtomicUsize,
-    /// How many runs an untold loss has ended, which spares the lock too.
+    /// How many runs have been ended, which spares the lock too.
     ended_count: watch::Sender<usize>,
     shares: Shares,
 }
@@ -124,13 +149,13 @@ impl Batches {
         let _ = timeout(REJOIN_PATIENCE, self.context.mount.outlast_brief_lapse()).await;
     }
 
-    /// Begins a batch, which lasts until it is ended or `directory` is released. `outer` is the batch that its `maker` is in.
+    /// Begins a batch, which lasts until it is ended or `directory` is released.
     pub fn begin(
         &self,
         directory: Handle,
         kind: BatchKind,
         maker: BatchMaker,
-        outer: Option<BatchTag>,
+        outer: Option<Outer>,
     ) -> Result<BatchTag> {
         let open = self.context.open.handle(directory)?;
         require(open.is_directory, libc::ENOTDIR)?;
@@ -146,14 +171,15 @@ impl Batches {
             spell,
             maker: Some(maker),
             tag: Some(tag),
-            outer,
+            outer: outer.map(|it| it.tag),
             _slot,
             _live,
             ..Batch::default()
         };
         batches.insert(directory, batch);
         self.change_gated(|gated| {
-            let run = spell.map(|spell| (directory, spell)).or_else(|| gated.get(&outer?).copied());
+            let around = || gated.get(&outer.filter(|it| it.is_member)?.tag).copied();
+            let run = spell.map(|spell| (directory, spell)).or_else(around);
             gated.extend(run.map(|run| (tag, run)));
         });
         self.record(directory, &batches[&directory]);
@@ -167,17 +193,19 @@ impl Batches {
         self.gated_count.store(gated.len(), Ordering::SeqCst);
     }
 
-    /// Whether a process that carries `tag` is a member of a batch. It must have `come_from` the user who began that.
-    pub fn admits(&self, tag: BatchTag, comes_from: impl FnOnce(u32) -> bool) -> bool {
-        let maker = || Some(self.running.lock().values().find(|it| it.tag == Some(tag))?.maker);
+    /// Whether there is a batch with this `tag`.
+    pub fn has(&self, tag: BatchTag) -> bool {
+        // A run's is found under a lock that requests share.
         BatchTag::RANGE.contains(&tag.0)
-            && maker().is_some_and(|it| it.is_none_or(|it| comes_from(it.user)))
+            && (self.gated.read().contains_key(&tag)
+                || self.running.lock().values().any(|it| it.tag == Some(tag)))
     }
 
-    /// The tag of the batch that `process` has begun, if any.
-    pub fn begun_by(&self, process: u32) -> Option<BatchTag> {
+    /// The batches whose root has, or had, the id `process`.
+    pub fn rooted_at(&self, process: u32) -> Vec<(BatchTag, BatchRoot)> {
         let batches = self.running.lock();
-        batches.values().find(|it| it.maker.is_some_and(|it| it.process == process))?.tag
+        let roots = batches.values().filter_map(|it| Some((it.tag?, it.maker?.root)));
+        roots.filter(|(_, root)| root.process == process).collect()
     }
 
     /// How many batches and runs there are.
@@ -205,10 +233,10 @@ impl Batches {
     pub async fn barrier(&self, run: Handle) -> Result<()> {
         loop {
             let is_saving = self.is_saving_kept_writes(run);
-            require(!self.has_untold_loss(run), Cause::LostWrites)?;
+            require(!self.has_ended(run), Cause::LostWrites)?;
             self.context.mount.barrier(self.spell_of(run)?).await?;
             if !is_saving && !self.is_saving_kept_writes(run) {
-                return require(!self.has_untold_loss(run), Cause::LostWrites);
+                return require(!self.has_ended(run), Cause::LostWrites);
             }
             sleep(KEPT_INTERVAL).await;
         }
@@ -221,20 +249,33 @@ impl Batches {
         self.running.lock().get(&run).is_some_and(is_own)
     }
 
-    fn has_untold_loss(&self, run: Handle) -> bool {
-        self.running.lock().get(&run).is_some_and(|it| it.has_untold_loss)
+    fn has_ended(&self, run: Handle) -> bool {
+        self.running.lock().get(&run).is_some_and(Batch::is_ended_run)
     }
 
     /// Ends the runs that answer for `handle`, which has been let go of with a loss that no call has reported.
     pub fn note_untold_loss(&self, handle: Handle) {
-        let mut batches = self.running.lock();
+        let is_chosen = |_, batch: &Batch| batch.answers_for(handle);
+        self.end_those(&mut self.running.lock(), is_chosen, |it| it.has_untold_loss = true);
+    }
+
+    /// Ends the batches that are chosen, and with a run those of its guests, which share its fate.
+    fn end_those(
+        &self,
+        batches: &mut BTreeMap<Handle, Batch>,
+        is_chosen: impl Fn(Handle, &Batch) -> bool,
+        end: fn(&mut Batch),
+    ) {
+        let chosen = batches.iter().filter(|(directory, it)| is_chosen(**directory, it));
+        let runs = BTreeSet::from_iter(chosen.filter_map(|(_, it)| it.spell.and(it.tag)));
         for (directory, batch) in &mut *batches {
-            if batch.answers_for(handle) {
-                batch.has_untold_loss = true;
+            let is_guest = batch.spell.and(batch.outer).is_some_and(|it| runs.contains(&it));
+            if is_guest || is_chosen(*directory, batch) {
+                end(batch);
                 self.record(*directory, batch);
             }
         }
-        self.count_ended(&batches);
+        self.count_ended(batches);
     }
 
     fn count_ended(&self, batches: &BTreeMap<Handle, Batch>) {
@@ -242,7 +283,7 @@ impl Batches {
         self.ended_count.send_if_modified(|earlier| std::mem::replace(earlier, count) != count);
     }
 
-    /// Whether a process is in a run that an untold loss has ended. `tag` is called only while there is such a run.
+    /// Whether a process is in a run that has been ended. `tag` is called only while there is such a run.
     pub fn has_ended_for(&self, tag: impl FnOnce() -> Option<BatchTag>) -> bool {
         let mut has_ended = false;
         if let Some(tag) = self.has_ended_run().then(tag).flatten() {
@@ -255,7 +296,7 @@ impl Batches {
         self.has_run() && *self.ended_count.borrow() > 0
     }
 
-    /// The handles that have been opened for writing in any such run that answers for `handle`, or whose member is closing it.
+    /// The handles that have been opened for writing in any run that an untold loss has ended, and that answers for `handle`, or whose member is closing it.
     pub fn ended_beside(
         &self,
         handle: Handle,
@@ -267,7 +308,8 @@ impl Batches {
         let (is_member, batches) = (self.has_ended_for(closer), self.running.lock());
         let ended = batches
             .values()
-            .filter(|it| it.is_ended_run() && (is_member || it.answers_for(handle)));
+            .filter(|it| it.has_untold_loss && it.is_ended_run())
+            .filter(|it| is_member || it.answers_for(handle));
         ended.flat_map(|it| &it.opened).copied().collect()
     }
 
@@ -279,9 +321,8 @@ impl Batches {
     /// Fails as soon as [`Self::barrier`] would. It may be dropped.
     pub async fn await_failure(&self, run: Handle) -> Result<()> {
         let (spell, mut ended) = (self.spell_of(run)?, self.ended_count.subscribe());
-        let untold_loss =
-            async { while !self.has_untold_loss(run) && ended.changed().await.is_ok() {} };
-        tokio::select! { biased; () = self.context.mount.outlast(spell) => {}, () = untold_loss => {} }
+        let end = async { while !self.has_ended(run) && ended.changed().await.is_ok() {} };
+        tokio::select! { biased; () = self.context.mount.outlast(spell) => {}, () = end => {} }
         Err(Io(Cause::LostWrites))
     }
 
@@ -389,6 +430,13 @@ impl Batches {
     /// Ends the batch that was begun on `handle`, and fails any that answers for writes that it lost.
     pub(crate) fn note_release(&self, handle: Handle, has_lost_writes: bool) {
         let mut batches = self.running.lock();
+        if batches.get(&handle).is_some_and(|it| it.spell.is_some()) {
+            self.end_those(
+                &mut batches,
+                |directory, _| directory == handle,
+                |it| it.is_aborted = true,
+            );
+        }
         let ended = batches.remove(&handle).inspect(|batch| self.record_end(handle, batch));
         let was_run = ended.as_ref().is_some_and(|batch| batch.spell.is_some());
         if let Some((Some(ended), outer)) = ended.map(|batch| (batch.tag, batch.outer)) {

@@ -82,7 +82,7 @@ use tarn_host::Task;
 
 pub use attributes::Inodes;
 pub use attributes::at_hand::AtHand;
-pub use batches::{BatchKind, BatchMaker, BatchTag, Batches};
+pub use batches::{BatchKind, BatchMaker, BatchRoot, BatchTag, Batches, Outer};
 pub use boxed::boxed;
 pub use commit::Commits;
 pub use context::Options;

@@ -26,6 +26,11 @@ pub(crate) const BARRIER: u32 = opcode::none(GROUP, 0x17) as _;
 pub(crate) const AWAIT_FAILURE: u32 = opcode::none(GROUP, 0x18) as _;
 pub(crate) const NEST_RUN: u32 = opcode::write::<u64>(GROUP, 0x19) as _;
 pub(crate) const DEFER_SYNCS: u32 = opcode::none(GROUP, 0x1a) as _;
+pub(crate) const KEEP_RUN: u32 = opcode::none(GROUP, 0x1c) as _;
+pub(crate) const CANCEL_RUN: u32 = opcode::none(GROUP, 0x1d) as _;
+pub(crate) const ABORT_RUN: u32 = opcode::none(GROUP, 0x1e) as _;
+pub(crate) const IS_IN_RUN: u32 = opcode::read::<u64>(GROUP, 0x1f) as _;
+pub(crate) const HAS_FAILED_CALL: u32 = opcode::read::<u64>(GROUP, 0x29) as _;
 pub(crate) const CATCH_UP: u32 = opcode::none(GROUP, 0x28) as _;
 
 /// The resource limit that carries a process's [`BatchTag`].
@@ -33,9 +38,6 @@ pub(crate) const CATCH_UP: u32 = opcode::none(GROUP, 0x28) as _;
 /// Linux has ignored this limit since 2.4.25, yet every child inherits it, through `exec`, `setsid`, a
 /// cleared environment and a new namespace. Setting it takes no privilege, and reading it one system call.
 pub(crate) const TAG_LIMIT: Resource = Resource::Locks;
-
-/// A run's keeper carries its tag with this bit. It is no member, but all its descendants are, whatever their limits.
-pub(crate) const KEEPER_BIT: u64 = 1 << 63;
 
 /// A batch on one mount. Dropping it makes its members' closes durable again, and confirms nothing.
 pub struct Batch {
@@ -47,18 +49,16 @@ impl Batch {
     /// Begins a batch on the mount that `directory` is in.
     ///
     /// Fails with ENOTTY if that is not Tarn, with EPERM if its daemon cannot see this process, and with
-    /// ESRCH if it cannot read this process's limits.
+    /// ESRCH if it cannot find this process in `/proc`.
     pub fn begin(directory: File) -> io::Result<Self> {
         Self::begin_by(BEGIN_BATCH, directory)
     }
 
     fn begin_by(number: u32, directory: File) -> io::Result<Self> {
-        let mut tag = 0u64;
-        request(&directory, number, &mut tag)?;
-        Ok(Self { directory, tag: BatchTag(tag) })
+        Ok(Self { tag: BatchTag(ask(&directory, number)?), directory })
     }
 
-    /// Returns a function that makes the calling process a member of the batch, along with its
+    /// Returns a function that makes this process, or a descendant that calls it, a member of the batch, along with its
     /// future descendants. That function may be called between `fork` and `exec`. If a hard limit
     /// keeps a process from joining, its closes are simply durable as usual.
     pub fn joiner(&self) -> impl Fn() + use<> {
@@ -87,12 +87,33 @@ impl Run {
         self.0.joiner()
     }
 
-    /// Makes members of all the calling process's descendants, even those that reset their limits, as `su` does.
-    pub fn note_keeper(&self) {
-        _ = setrlimit(
-            TAG_LIMIT,
-            Rlimit { current: Some(self.tag() | KEEPER_BIT), ..getrlimit(TAG_LIMIT) },
-        );
+    /// Makes members of all the calling process's descendants, even those that reset their limits, as `su` does, and of no
+    /// others. It must have none yet. If this fails, only those that have the tag are members.
+    pub fn note_keeper(&self) -> io::Result<()> {
+        self.wait(KEEP_RUN)
+    }
+
+    /// Whether this process is a member of a run on the mount that `directory` is in.
+    pub fn surrounds_caller(directory: &File) -> bool {
+        ask(directory, IS_IN_RUN).is_ok_and(|it| it != 0)
+    }
+
+    /// Has the daemon forget the run that was begun on `directory`, or on a copy of it, and has had no member.
+    pub fn cancel(directory: &File) -> io::Result<()> {
+        request(directory, CANCEL_RUN, &mut ())
+    }
+
+    /// Ends the run and its guests': members can change nothing more, and their unfinished rewrites are not saved.
+    pub fn abort(&self) -> io::Result<()> {
+        self.wait(ABORT_RUN)
+    }
+
+    /// Whether the mount may have failed a member's call because it could not serve, as in a long outage or as it stops.
+    pub fn has_failed_call(&self) -> bool {
+        match ask(&self.0.directory, HAS_FAILED_CALL) {
+            Ok(answer) => answer != 0,
+            Err(error) => error.raw_os_error() != Some(libc::ENOTTY),
+        }
     }
 
     /// What another run names it by.
@@ -150,8 +171,7 @@ impl Run {
 
 /// A number that rises whenever writes may have been lost on the mount that `directory` is in.
 pub fn count_losses(directory: &File) -> io::Result<u64> {
-    let mut count = 0u64;
-    request(directory, COUNT_LOSSES, &mut count).map(|()| count)
+    ask(directory, COUNT_LOSSES)
 }
 
 /// Blocks until the inotify watches on the mount that `directory` is in have been told of every change that has returned
@@ -163,6 +183,11 @@ pub fn catch_up(directory: &File) -> io::Result<()> {
             outcome => return outcome,
         }
     }
+}
+
+fn ask(directory: &File, number: u32) -> io::Result<u64> {
+    let mut answer = 0u64;
+    request(directory, number, &mut answer).map(|()| answer)
 }
 
 fn request<T>(directory: &File, number: u32, argument: &mut T) -> io::Result<()> {

@@ -219,6 +219,7 @@ impl Serving {
                 self.dispatcher.adapter.cache.own_calls.hold_on();
             }
         }
+        self.dispatcher.adapter.cache.filesystem.batches.note_failed_calls();
         self.testator().disinherit();
         let entry = self.attachment.entry.clone();
         Mappers(self.dispatcher.adapter.cache.notifier.device()).stop_serving(&entry.device);

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal::{self, *};
@@ -92,7 +93,7 @@ pub fn run(
             return Err(io::Error::from(error).into());
         }
     };
-    drop((keepers_link, slave, stand_ins, barrier, plan, place));
+    drop((keepers_link, slave, stand_ins, plan, place));
     let mut front = Front {
         link,
         signals,
@@ -109,7 +110,7 @@ pub fn run(
     };
     let outcome = front.serve();
     if let Err(Failure::KeeperDied | Failure::Abandoned) = outcome {
-        members::kill_all(&strangers);
+        members::end_all(Arc::new(barrier), &strangers);
     }
     front.terminal.iter_mut().for_each(Terminal::give_back);
     if let Stage::Starting = front.stage {

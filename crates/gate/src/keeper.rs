@@ -33,13 +33,13 @@ enum Event {
     Child(Pid, WaitStatus),
     Resume(Resume),
     /// The command's status may be told, and all its output has left.
-    Settled {
-        status: i32,
-    },
+    Settled(Result<i32, Failure>),
     /// So have the streams that were finished by then, except for peers that do not read.
     Flushed,
     /// No member is left, and nothing is held, except for peers that do not read.
     Drained,
+    /// A guest has no member left, but another command's program has been passed one of its descriptors.
+    Outlived,
     GuestArrived,
     FrontGone,
     Shut(io::Error),
@@ -54,6 +54,7 @@ pub(crate) fn keep(launch: Launch, place: Option<Place>, barrier: impl Barrier, 
         Some(Place::Later(guest)) => (None, Some(Arc::new(guest))),
         None => (None, None),
     };
+    let barrier = Detachable::new(barrier);
     barrier.note_keeper();
     let runtime = launch::gain_privilege(guest.as_deref()).and_then(|()| {
         Ok(tokio::runtime::Builder::new_multi_thread()
@@ -63,13 +64,13 @@ pub(crate) fn keep(launch: Launch, place: Option<Place>, barrier: impl Barrier, 
     });
     let fail = |failure| -> ! {
         if members::has_children() {
-            members::kill_all(&[]);
+            members::end_all(barrier.clone(), &[]);
         }
         link.send(&Report::Finished { outcome: Err(failure), is_last: true });
         process::exit(1)
     };
     let runtime = runtime.unwrap_or_else(|failure| fail(failure));
-    let served = runtime.block_on(serve(launch, door, guest, barrier, link.clone()));
+    let served = runtime.block_on(serve(launch, door, guest, barrier.clone(), link.clone()));
     served.unwrap_or_else(|failure| fail(failure));
     process::exit(0)
 }
@@ -78,10 +79,10 @@ async fn serve(
     launch: Launch,
     door: Option<Door>,
     guest: Option<Arc<Guest>>,
-    barrier: impl Barrier,
+    barrier: Arc<Detachable<impl Barrier>>,
     link: Arc<Link>,
 ) -> Result<(), Failure> {
-    let (front, device, barrier) = (getppid(), launch.plan.gated_device, Detachable::new(barrier));
+    let (front, device) = (getppid(), launch.plan.gated_device);
     let (events, mut arrivals) = unbounded_channel();
     let gate = open_gate(barrier.clone(), guest.clone(), events.clone());
     let user = launch.plan.account.as_ref().map(|it| it.user.uid);
@@ -111,6 +112,7 @@ async fn serve(
     keeper.listen();
     let (mut running, mut reporter) = (Some(command), JoinSet::new());
     let (mut settled, mut is_told, mut is_flushed, mut is_drained) = (None, false, false, false);
+    let mut is_outlived = false;
     while !(is_told && is_drained) {
         match arrivals.recv().await.expect("the keeper has a sender") {
             Event::Child(child, status) if Some(child) == running => {
@@ -139,19 +141,21 @@ async fn serve(
             Event::Resume(resume) => {
                 job.iter_mut().for_each(|job| job.resume(resume.in_foreground))
             }
-            Event::Settled { status } => {
-                settled = Some(status);
+            Event::Settled(outcome) => {
+                settled = Some(outcome);
                 reporter.spawn(keeper.clone().report_delivery());
             }
             Event::Flushed => is_flushed = true,
             Event::Drained => is_drained = true,
+            Event::Outlived => is_outlived = true,
             Event::GuestArrived => {}
             Event::FrontGone if is_told => {}
             Event::FrontGone => return keeper.fail(Failure::Abandoned),
             Event::Shut(error) => return keeper.fail(Failure::Shut(error.to_string())),
         }
         // If nobody is left behind, the run's ports are free by the time that the caller has its status.
-        if let Some(status) = settled.take_if(|_| is_drained || is_flushed && keeper.has_members())
+        if let Some(outcome) =
+            settled.take_if(|_| is_drained || is_flushed && (is_outlived || keeper.has_members()))
         {
             reporter.abort_all();
             let has_rest = keeper.network.iter().any(|it| it.has_stalled_peers());
@@ -160,12 +164,12 @@ async fn serve(
                 // The end of a container's first process kills the keeper.
                 None if has_rest && front.as_raw() == 1 => Err(Failure::Undelivered),
                 // So may the end of a script or a service, which would take a success for delivery.
-                None if status == 0
+                None if matches!(outcome, Ok(0))
                     && keeper.network.iter().any(|it| it.holds_a_finished_stream()) =>
                 {
                     Err(Failure::Undelivered)
                 }
-                None => Ok(status),
+                None => outcome,
             };
             keeper.link.send(&Report::Finished { outcome, is_last: is_drained && !has_rest });
             is_told = true;
@@ -266,12 +270,18 @@ impl Keeper {
 
     async fn settle(self: Arc<Self>, status: i32) {
         let barrier = self.barrier.clone();
-        let (settled, ()) =
-            tokio::join!(spawn_blocking(move || barrier.settle()), self.relays.flush());
-        match settled.unwrap_or_else(|panic| Err(panic.into())) {
-            Ok(()) => self.tell(Event::Settled { status }),
-            Err(error) => return self.tell(Event::Shut(error)),
+        let settle = move || match barrier.settle() {
+            Err(error) => Err(Failure::Unsaved(error.to_string())),
+            Ok(()) if status != 0 && barrier.has_failed_call() => Err(Failure::Unserved(status)),
+            Ok(()) => Ok(status),
+        };
+        let (settled, ()) = tokio::join!(spawn_blocking(settle), self.relays.flush());
+        let outcome = settled.unwrap_or_else(|panic| Err(Failure::Unsaved(panic.to_string())));
+        // Only the gate says whether the run is over, and a guest's own barrier knows nothing of the other commands.
+        if (outcome.is_err() || self.guest.is_some()) && self.gate.pass().await.is_err() {
+            return;
         }
+        self.tell(Event::Settled(outcome));
         if let Some(network) = &self.network {
             network.flush().await;
         }
@@ -294,11 +304,17 @@ impl Keeper {
             if let Some(guests) = &self.guests {
                 guests.outlast().await;
             }
-            match (&self.network, self.guest.clone()) {
-                (Some(network), _) => network.drain().await,
-                (None, guest) => _ = spawn_blocking(|| guest.map(|it| it.free_ports())).await,
+            if let Some(network) = &self.network {
+                network.drain().await;
             }
         };
-        tokio::join!(self.relays.finish(), network);
+        let guest = async {
+            let Some(guest) = self.guest.clone() else { return };
+            _ = tokio::join!(spawn_blocking(move || guest.free_ports()), self.relays.flush());
+            if self.relays.is_any_open() {
+                self.tell(Event::Outlived);
+            }
+        };
+        tokio::join!(self.relays.finish(), network, guest);
     }
 }

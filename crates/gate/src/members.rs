@@ -3,16 +3,24 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::CStr;
 use std::iter::successors;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, io, process, thread};
 
 use nix::sys::prctl;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, getpid};
-use rustix::process::{WaitId, WaitIdOptions, waitid};
+use rustix::net::sockopt::set_socket_linger;
+use rustix::process::{
+    PidfdFlags, PidfdGetfdFlags, WaitId, WaitIdOptions, pidfd_getfd, pidfd_open, waitid,
+};
+
+use crate::plan::Barrier;
 
 /// One that waits for a paused filesystem cannot die yet, but will never run again.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A run must end even if its barrier does not answer.
+const ABORT_PATIENCE: Duration = Duration::from_secs(3);
 
 const KEEPER_NAME: &CStr = c"tarn-keeper";
 
@@ -56,21 +64,54 @@ pub(crate) fn below(keepers: Vec<i32>) -> Vec<Pid> {
         .collect()
 }
 
-/// Kills every descendant, but for the children `spared` and theirs.
-pub(crate) fn kill_all(spared: &[Pid]) {
-    let (mut killed, since) = (HashSet::new(), Instant::now());
+/// Ends the run: every descendant, but for the children `spared` and theirs.
+///
+/// A death closes descriptors, which would commit a file and end a stream as if they were whole, and wake the other members. So
+/// all are stopped, and the barrier is told, before any is killed.
+pub(crate) fn end_all(barrier: Arc<dyn Barrier>, spared: &[Pid]) {
+    let stopped = signal_all(Signal::SIGSTOP, spared);
+    let (done, awaited) = mpsc::channel::<()>();
+    _ = thread::Builder::new().spawn(move || drop((barrier.abort(), done)));
+    stopped.into_iter().for_each(|member| _ = reset_at_close(member));
+    _ = awaited.recv_timeout(ABORT_PATIENCE);
+    signal_all(Signal::SIGKILL, spared);
+}
+
+/// Returns those that it has reached, once no other can appear.
+fn signal_all(signal: Signal, spared: &[Pid]) -> HashSet<Pid> {
+    let (mut reached, since) = (HashSet::new(), Instant::now());
     loop {
-        let mut is_done = true;
-        for Process { pid, is_dead } in descendants(vec![getpid()], spared) {
-            _ = kill(pid, Signal::SIGKILL);
-            // One that was only now killed may have forked since the list was read.
-            is_done &= !killed.insert(pid) && (is_dead || since.elapsed() > PATIENCE);
+        let (mut is_done, mut members) = (true, descendants(vec![getpid()], spared));
+        // A parent sees its child stop. And the kernel wakes a stopped group that a death has orphaned.
+        if signal == Signal::SIGKILL {
+            members.reverse();
+        }
+        for Process { pid, state } in members {
+            _ = kill(pid, signal);
+            let is_still = state == 'Z' || signal == Signal::SIGSTOP && state != 'R';
+            // One that was only now signalled may have forked since the list was read.
+            is_done &= !reached.insert(pid) && (is_still || since.elapsed() > PATIENCE);
         }
         if is_done {
-            return;
+            return reached;
         }
         thread::sleep(Duration::from_millis(1));
     }
+}
+
+/// Has the TCP connections of `member` be reset when they are closed. A guest's are relayed by a keeper that lives on.
+fn reset_at_close(member: Pid) -> Option<()> {
+    let id = rustix::process::Pid::from_raw(member.as_raw())?;
+    let process = pidfd_open(id, PidfdFlags::empty()).ok()?;
+    let is_socket = |entry: &fs::DirEntry| {
+        fs::read_link(entry.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
+    };
+    let entries = fs::read_dir(format!("/proc/{member}/fd")).ok()?.flatten().filter(is_socket);
+    for number in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
+        _ = pidfd_getfd(&process, number, PidfdGetfdFlags::empty())
+            .map(|socket| set_socket_linger(socket, Some(Duration::ZERO)));
+    }
+    Some(())
 }
 
 /// Parents come before their children.
@@ -88,7 +129,8 @@ fn descendants(mut parents: Vec<Pid>, spared: &[Pid]) -> Vec<Process> {
 
 struct Process {
     pid: Pid,
-    is_dead: bool,
+    /// The letter that `ps` shows.
+    state: char,
 }
 
 /// A process's parent, and the process.
@@ -96,8 +138,8 @@ fn look_up(pid: Pid) -> Option<(Pid, Process)> {
     let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
     let after_name = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
     let mut fields = after_name.split_whitespace();
-    let is_dead = fields.next()? == "Z";
-    Some((Pid::from_raw(fields.next()?.parse().ok()?), Process { pid, is_dead }))
+    let state = fields.next()?.chars().next()?;
+    Some((Pid::from_raw(fields.next()?.parse().ok()?), Process { pid, state }))
 }
 
 /// Every process, under its parent.

@@ -72,6 +72,14 @@ impl<B: Barrier> Barrier for Detachable<B> {
         self.barrier.note_keeper();
     }
 
+    fn abort(&self) {
+        self.barrier.abort();
+    }
+
+    fn has_failed_call(&self) -> bool {
+        self.barrier.has_failed_call()
+    }
+
     fn settle(&self) -> io::Result<()> {
         self.barrier.settle()
     }

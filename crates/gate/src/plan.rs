@@ -10,16 +10,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::user::User;
 
-/// What a run's output waits for. Each call may block, and every failure is final.
+/// What a run's output waits for. Each call may block, and a failure to pass is final.
 pub trait Barrier: Send + Sync + 'static {
     /// Returns once all that members have done or seen so far may be told.
     fn pass(&self) -> io::Result<()>;
-    /// The same, for the command's exit status.
+    /// The same, for the command's exit status. If this fails and `pass` does not, only that status is lost.
     fn settle(&self) -> io::Result<()>;
     /// Returns once [`pass`](Self::pass) would fail.
     fn await_failure(&self) -> io::Error;
     /// Is called in the keeper, before that has any descendant.
     fn note_keeper(&self);
+    /// Is called before members are killed, so that their deaths finish nothing that they had begun.
+    fn abort(&self);
+    /// Whether a member's call may have failed through no fault of its own.
+    fn has_failed_call(&self) -> bool;
 }
 
 /// A user, with all its groups.
@@ -77,6 +81,10 @@ pub enum Failure {
     KeeperDied,
     /// The caller would not wait for the last barrier. Every member has been killed.
     Abandoned,
+    /// The command has ended, and some of what members wrote may be lost. The rest of the run goes on.
+    Unsaved(String),
+    /// The command has failed with this status, which may not be its own fault.
+    Unserved(i32),
     /// The command has ended, but some of what it wrote to this descriptor could not be passed on.
     Unwritten(RawFd, String),
     /// The command has ended, a peer has not taken all that it was sent, and the keeper may not live to deliver it.

@@ -119,6 +119,11 @@ impl Relays {
         }
     }
 
+    /// Whether a copy of any was still open inside at the last flush.
+    pub(crate) fn is_any_open(&self) -> bool {
+        self.flushes.iter().any(|(_, relay)| !relay.is_closed())
+    }
+
     /// Waits until every copy of the descriptors has been closed inside, and all has left.
     pub(crate) async fn finish(&self) {
         self.tasks.wait().await;

@@ -63,7 +63,7 @@ impl Wrapper {
     /// Asks the mount to defer closes. An error is the reason why it cannot, which only makes the command slower.
     pub(crate) fn begin<T>(&self, ask: fn(File) -> io::Result<T>) -> Result<T, &'static str> {
         self.directory.try_clone().and_then(ask).map_err(|error| match error.raw_os_error() {
-            Some(libc::ESRCH) => "the mount's daemon cannot read this process's limits",
+            Some(libc::ESRCH) => "the mount's daemon cannot find this process in /proc",
             Some(libc::EAGAIN) => "the mount has too many batches",
             Some(libc::EPERM) => self.refuse(
                 Failure::new("programs outside the daemon's pid namespace may only read").hint(

@@ -1,6 +1,6 @@
 //! What a run may ask for once it has begun, before it has members.
 
-use super::{Batch, BatchTag, Batches};
+use super::{Batch, BatchRoot, BatchTag, Batches};
 use crate::error::require;
 use crate::{Errno, Handle, Result};
 
@@ -26,12 +26,18 @@ impl Batches {
         self.change_run(run, |it| it.defers_syncs = true)
     }
 
+    /// Makes members of all the descendants of `keeper`, which has none yet, and of no other process.
+    pub fn keep(&self, run: Handle, keeper: BatchRoot) -> Result<()> {
+        let root = BatchRoot { is_keeper: true, ..keeper };
+        self.change_run(run, |it| it.maker.iter_mut().for_each(|maker| maker.root = root))
+    }
+
     /// Lets the runs of `user` be nested in `run`.
     pub fn share(&self, run: Handle, user: u32) -> Result<()> {
         self.change_run(run, |it| it.shared_with = Some(user))
     }
 
-    fn change_run(&self, run: Handle, change: impl FnOnce(&mut Batch)) -> Result<()> {
+    pub(super) fn change_run(&self, run: Handle, change: impl FnOnce(&mut Batch)) -> Result<()> {
         let mut batches = self.running.lock();
         let batch =
             batches.get_mut(&run).filter(|it| it.spell.is_some()).ok_or(Errno(libc::EINVAL))?;
@@ -42,8 +48,13 @@ impl Batches {
 
     /// Whether a process is in such a run. `tag` is called only while there is a run.
     pub fn defers_syncs_for(&self, tag: impl FnOnce() -> Option<BatchTag>) -> bool {
-        let run =
-            self.has_run().then(tag).flatten().and_then(|tag| Some(self.gated.read().get(&tag)?.0));
-        run.is_some_and(|run| self.running.lock().get(&run).is_some_and(|it| it.defers_syncs))
+        let defers = |run| self.running.lock().get(&run).is_some_and(|it| it.defers_syncs);
+        self.gate_of(tag).is_some_and(defers)
+    }
+
+    /// The run that holds a process's output.
+    pub(super) fn gate_of(&self, tag: impl FnOnce() -> Option<BatchTag>) -> Option<Handle> {
+        let tag = self.has_run().then(tag)??;
+        Some(self.gated.read().get(&tag)?.0)
     }
 }

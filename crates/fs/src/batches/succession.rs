@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use tarn_coordination::Spell;
 use tarn_estate::{Id, Section, Unreadable};
 
-use super::{Batch, BatchMaker, BatchTag, Batches};
+use super::{Batch, BatchMaker, BatchRoot, BatchTag, Batches};
 use crate::Handle;
 
 #[derive(Encode, Decode)]
@@ -15,11 +15,16 @@ struct CommandRecord {
     /// The handle and the spell of the run that gates it.
     #[n(2)] gate: Option<(u64, Spell)>,
     #[n(3)] has_lost_writes: bool,
+    /// Its user, and the id of the root.
     #[n(4)] maker: Option<(u32, u32)>,
     #[n(5)] outer: Option<u64>,
     #[n(6)] has_untold_loss: Option<bool>,
     #[n(7)] defers_syncs: Option<bool>,
     #[n(8)] shared_with: Option<u32>,
+    #[n(9)] root_started: Option<u64>,
+    #[n(10)] is_root_keeper: Option<bool>,
+    #[n(11)] has_failed_call: Option<bool>,
+    #[n(12)] is_aborted: Option<bool>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -31,11 +36,15 @@ impl Batches {
             tag: batch.tag.map(|BatchTag(tag)| tag),
             gate: batch.tag.and_then(gate),
             has_lost_writes: batch.has_lost_writes,
-            maker: batch.maker.map(|BatchMaker { user, process }| (user, process)),
+            maker: batch.maker.map(|BatchMaker { user, root }| (user, root.process)),
             outer: batch.outer.map(|BatchTag(tag)| tag),
             has_untold_loss: Some(batch.has_untold_loss),
             defers_syncs: Some(batch.defers_syncs),
             shared_with: batch.shared_with,
+            root_started: batch.maker.and_then(|it| it.root.started),
+            is_root_keeper: batch.maker.map(|it| it.root.is_keeper),
+            is_aborted: Some(batch.is_aborted),
+            has_failed_call: Some(batch.has_failed_call),
         });
     }
 
@@ -84,7 +93,9 @@ impl Batches {
         for (&Id(number, _), record) in &commands {
             let &CommandRecord { spell, tag, gate, has_lost_writes, maker, outer, .. } = record;
             let has_untold_loss = record.has_untold_loss.unwrap_or_default();
-            let maker = maker.map(|(user, process)| BatchMaker { user, process });
+            let (started, is_keeper) = (record.root_started, record.is_root_keeper == Some(true));
+            let root = |process| BatchRoot { process, started, is_keeper };
+            let maker = maker.map(|(user, process)| BatchMaker { user, root: root(process) });
             let (directory, tag, outer) = (Handle(number), tag.map(BatchTag), outer.map(BatchTag));
             let _slot = Some(self.shares.inherit(maker.map(|it| it.user)));
             batches.insert(
@@ -98,6 +109,8 @@ impl Batches {
                     shared_with: record.shared_with,
                     has_lost_writes,
                     has_untold_loss,
+                    is_aborted: record.is_aborted.unwrap_or_default(),
+                    has_failed_call: record.has_failed_call.unwrap_or_default(),
                     _slot,
                     _live: spell.map(|_| self.context.mount.count_run()),
                     ..Batch::default()

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Io, Result};
+use tarn_fs::{BatchKind, BatchTag, Errno, Filesystem, Handle, Io, Outer, Result};
 use tarn_inotify::Replay;
 use tokio::time::sleep;
 
 use crate::caller::Caller;
 use crate::ioctls::{
-    BARRIER, BEGIN_BATCH, BEGIN_RUN, CATCH_UP, COUNT_LOSSES, DEFER_SYNCS, END_BATCH, NEST_RUN,
-    SETTLE_RUN,
+    ABORT_RUN, BARRIER, BEGIN_BATCH, BEGIN_RUN, CANCEL_RUN, CATCH_UP, COUNT_LOSSES, DEFER_SYNCS,
+    END_BATCH, HAS_FAILED_CALL, IS_IN_RUN, KEEP_RUN, NEST_RUN, SETTLE_RUN,
 };
 use crate::kernel_cache::KernelCache;
 use crate::locks::LockWaits;
@@ -53,19 +53,35 @@ impl Ioctls {
                 if number == BEGIN_RUN {
                     self.filesystem.batches.await_rejoin().await;
                 }
-                // If we cannot see the caller's limits, we could recognise none of the batch's members,
+                // If we cannot see the caller, we could recognise none of the batch's members,
                 // and the batch would only mislead its user.
-                let maker = membership::maker(caller.thread, caller.user);
+                let maker = membership::maker(caller.thread);
                 let (maker, batches) = (maker.ok_or(Errno(libc::ESRCH))?, &self.filesystem.batches);
                 let kind = if number == BEGIN_RUN { BatchKind::Run } else { BatchKind::Plain };
-                let outer = self.cache.membership.answerable_for(caller);
+                let member_of = self.cache.membership.batch_of(caller);
+                let outer =
+                    member_of.or_else(|| self.cache.membership.answerable_for(caller.thread));
+                let outer = outer.map(|tag| Outer { tag, is_member: member_of.is_some() });
                 let BatchTag(tag) = batches.begin(handle, kind, maker, outer)?;
                 self.cache.membership.reconsider(caller);
                 if kind == BatchKind::Run {
                     self.replay.eavesdroppers.note_run().await;
                 }
-                return Ok(Bytes::copy_from_slice(&tag.to_ne_bytes()));
+                return Ok(number_of(tag));
             }
+            KEEP_RUN => {
+                let keeper = membership::maker(caller.thread).ok_or(Errno(libc::ESRCH))?;
+                self.filesystem.batches.keep(handle, keeper.root)?;
+            }
+            CANCEL_RUN => self.filesystem.batches.cancel(handle)?,
+            IS_IN_RUN => {
+                let run = self.filesystem.batches.run_of(|| self.cache.membership.batch_of(caller));
+                return Ok(number_of(run.is_some()));
+            }
+            HAS_FAILED_CALL => {
+                return Ok(number_of(self.filesystem.batches.has_failed_call(handle)));
+            }
+            ABORT_RUN => self.filesystem.batches.abort(handle)?,
             NEST_RUN => self.filesystem.batches.nest(handle, BatchTag(argument))?,
             crate::ioctls::SHARE_RUN => self.filesystem.batches.share(handle, argument as u32)?,
             DEFER_SYNCS => self.filesystem.batches.defer_syncs(handle)?,
@@ -79,10 +95,7 @@ impl Ioctls {
                 }
                 committed => committed.and(self.filesystem.batches.require_no_loss(handle))?,
             },
-            COUNT_LOSSES => {
-                let count = self.filesystem.batches.count_losses();
-                return Ok(Bytes::copy_from_slice(&count.to_ne_bytes()));
-            }
+            COUNT_LOSSES => return Ok(number_of(self.filesystem.batches.count_losses())),
             _ => return Err(Errno(libc::ENOTTY)),
         }
         Ok(Bytes::new())
@@ -151,4 +164,8 @@ impl Ioctls {
         }
         Ok(())
     }
+}
+
+fn number_of(answer: impl Into<u64>) -> Bytes {
+    Bytes::copy_from_slice(&answer.into().to_ne_bytes())
 }

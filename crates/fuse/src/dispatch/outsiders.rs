@@ -6,7 +6,7 @@
 
 use fuse_abi::linux::{fuse_attr_out, fuse_entry_out};
 use tarn_format::Ino;
-use tarn_fs::{CallerId, Cause, Handle, Io, Learnt, Mark, Outsiders, Party, Result, boxed};
+use tarn_fs::{CallerId, Cause, Error, Handle, Io, Learnt, Mark, Outsiders, Party, Result, boxed};
 use tarn_linux::dentry::NodeId;
 use zerocopy::FromBytes;
 
@@ -37,7 +37,7 @@ impl Dispatcher {
         }
     }
 
-    /// Fails a change by a member of a run that a loss has ended, and which has yet to be killed.
+    /// Fails a change by a member of a run that has been ended, and which has yet to be killed.
     pub(super) fn admit_member(&self, effect: Effect, caller: Caller) -> Result<()> {
         let batches = &self.adapter.cache.filesystem.batches;
         let tag = || {
@@ -45,6 +45,18 @@ impl Dispatcher {
                 .then(|| self.adapter.cache.membership.batch_of(caller))?
         };
         if batches.has_ended_for(tag) { Err(Io(Cause::LostWrites)) } else { Ok(()) }
+    }
+
+    /// Has a run know if `error` says that the mount could not serve its member, and nothing about the call or its file.
+    pub(super) fn note_failed_call(&self, request: &Heading, error: Error) {
+        use Cause::{Lapsed, Overdue, Predecessor, Unreachable};
+        let cache = &self.adapter.cache;
+        if let Io(Unreachable | Overdue | Lapsed | Predecessor) = error {
+            cache
+                .filesystem
+                .batches
+                .note_failed_call(|| cache.membership.answerable_for(request.thread));
+        }
     }
 
     /// What a member's request must wait for before it is carried out, since the kernel will tell an outsider of it.

@@ -26,6 +26,7 @@ use super::heading::Heading;
 use super::queues::Queues;
 use super::request::{Op, Request};
 use super::table::Effect;
+use crate::ioctls::{AWAIT_FAILURE, BARRIER, SETTLE_RUN};
 use crate::programs::Sqlite;
 use crate::timing::{VIGIL_DELAY, VIGIL_INTERVAL};
 use crate::write_calls::SavedCall;
@@ -144,8 +145,12 @@ impl Watch {
                 since
             }
         };
-        let has_deadline =
-            heading.effect != Effect::Unlocks && !heading.fills_pages() && !self.is_saved(request);
+        let is_of_gate =
+            matches!(request.op, Op::Ioctl { command: BARRIER | AWAIT_FAILURE | SETTLE_RUN, .. });
+        let has_deadline = heading.effect != Effect::Unlocks
+            && !is_of_gate
+            && !heading.fills_pages()
+            && !self.is_saved(request);
         self.held.insert(id, Held { heading, since, has_deadline, is_interrupted: false });
     }
 

@@ -21,6 +21,7 @@ use socket2::Socket;
 
 use crate::user::User;
 
+pub(super) const FIND: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 const SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP: u64 = 1;
 /// The kernel does not tell the keeper when a signal comes for a caller, so it looks this often.
 pub(super) const SIGNAL_POLL: Duration = Duration::from_millis(50);
@@ -277,28 +278,29 @@ impl Call {
         Ok(addresses)
     }
 
-    /// Finds the file that a path names for the caller.
-    pub(super) fn find(&self, path: &Path) -> io::Result<OwnedFd> {
-        let (caller, flags) =
-            (PathBuf::from(format!("/proc/{}", self.thread())), OFlags::PATH | OFlags::CLOEXEC);
+    /// Begins to find the file that a path names for the caller. It goes only as far as the caller's own root, working
+    /// directory or descriptor, for which that needs no right.
+    pub(super) fn start_of(&self, path: &Path) -> io::Result<Lookup> {
+        let caller = PathBuf::from(format!("/proc/{}", self.thread()));
         // Programs go through /proc/self/fd when a path is too long for an address.
         let own =
             [("/proc/self", ""), ("/proc/thread-self", ""), ("/dev/fd", "fd"), ("/proc", "..")];
         let own = own.iter().find_map(|(prefix, below)| {
-            Some(caller.join(below).join(path.strip_prefix(prefix).ok()?))
+            Some(Path::new(below).join(path.strip_prefix(prefix).ok()?))
         });
-        Ok(match own {
-            Some(path) => open(path, flags, Mode::empty()),
-            None if path.is_relative() => open(caller.join("cwd").join(path), flags, Mode::empty()),
-            None => loop {
-                let root = open(caller.join("root"), flags, Mode::empty())?;
-                match openat2(root, path, flags, Mode::empty(), ResolveFlags::IN_ROOT) {
-                    // Something was renamed while it followed a `..`.
-                    Err(Errno::AGAIN) => {}
-                    found => break found,
-                }
-            },
-        }?)
+        let (path, resolve) = match own {
+            Some(path) => (path, ResolveFlags::empty()),
+            None if path.is_relative() => (Path::new("cwd").join(path), ResolveFlags::empty()),
+            None => (
+                Path::new("root").join(path.strip_prefix("/").unwrap_or(path)),
+                ResolveFlags::IN_ROOT,
+            ),
+        };
+        let (start, rest): (PathBuf, PathBuf) = {
+            let length = if path.starts_with("fd") { 2 } else { 1 };
+            (path.iter().take(length).collect(), path.iter().skip(length).collect())
+        };
+        Ok(Lookup { start: open(caller.join(start), FIND, Mode::empty())?, rest, resolve })
     }
 
     pub(super) fn may_bind_low_ports(&self) -> io::Result<bool> {
@@ -312,6 +314,29 @@ impl Call {
             || fs::read_link(format!("/proc/{}/ns/user", self.thread()))?
                 == fs::read_link("/proc/self/ns/user")?;
         Ok(if count { effective } else { CapabilitySet::empty() })
+    }
+}
+
+/// What is left of a path, and where that starts.
+pub(super) struct Lookup {
+    start: OwnedFd,
+    rest: PathBuf,
+    resolve: ResolveFlags,
+}
+
+impl Lookup {
+    /// Finds the file, with the calling thread's rights.
+    pub(super) fn finish(&self) -> io::Result<OwnedFd> {
+        if self.rest.as_os_str().is_empty() {
+            return self.start.try_clone();
+        }
+        loop {
+            match openat2(&self.start, &self.rest, FIND, Mode::empty(), self.resolve) {
+                // Something was renamed while it followed a `..`.
+                Err(Errno::AGAIN) => {}
+                found => return Ok(found?),
+            }
+        }
     }
 }
 

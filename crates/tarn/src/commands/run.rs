@@ -3,11 +3,12 @@
 mod login;
 
 use std::ffi::OsString;
+use std::io;
 use std::os::fd::RawFd;
-use std::os::unix::process::CommandExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{env, io};
+use std::process::{Command, ExitStatus};
 
 use rustix::fs::{AtFlags, StatxFlags, makedev, statx};
 use rustix::process::geteuid;
@@ -18,10 +19,7 @@ use self::login::Login;
 use crate::control::socket_folder;
 use crate::failure::Failure;
 use crate::wrapping::{Wrapper, fail, join_before_exec};
-use crate::{keys, preloading};
-
-/// Holds the device number of the run's mount. Believing it wrongly is safe: closes are then durable.
-const INSIDE: &str = "TARN_RUN";
+use crate::{keys, mount_point, preloading};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -84,7 +82,7 @@ pub(crate) fn run(
         command
     };
     let ungated = || as_user(prepared(0), user.as_ref());
-    if env::var(INSIDE).is_ok_and(|outer| outer == device) {
+    if Run::surrounds_caller(&wrapper.directory) {
         wrapper.cannot_run(ungated().exec());
     }
     let run = wrapper
@@ -96,19 +94,20 @@ pub(crate) fn run(
         );
     }
     let mut command = prepared(1);
-    join_before_exec(command.env(INSIDE, &device), run.joiner());
+    join_before_exec(&mut command, run.joiner());
     let absolute = |path: &PathBuf| {
         std::path::absolute(path).unwrap_or_else(|error| wrapper.refuse(Failure::at(path, error)))
     };
-    // The daemon knows of every close already, so `tarn status` tells it nothing.
-    let control_sockets = [0, user.as_ref().map_or(geteuid().as_raw(), |it| it.account.user.uid)]
-        .map(|owner| socket_folder(owner).join(&device));
     let plan = Plan {
         command,
         account: user.as_ref().map(|user| user.account.clone()),
         gated_device: makedev(mount.stx_dev_major, mount.stx_dev_minor),
         exempt_descriptors: pass_fd,
-        exempt_sockets: pass_socket.iter().map(absolute).chain(control_sockets).collect(),
+        exempt_sockets: pass_socket
+            .iter()
+            .map(absolute)
+            .chain(control_socket(&wrapper.path, &device))
+            .collect(),
         describe_refusal,
     };
     let place =
@@ -122,6 +121,13 @@ pub(crate) fn run(
         Ok(status) => foreground::exit_like(status),
         Err(failure) => explain(&wrapper, failure, ungated),
     }
+}
+
+/// The daemon knows of every close already, so `tarn status` tells it nothing. Only the mount's owner may choose where that path leads.
+fn control_socket(directory: &Path, device: &str) -> Option<PathBuf> {
+    let owner = mount_point::find_around(directory).ok()?.owner;
+    let folder = socket_folder(owner);
+    (folder.symlink_metadata().ok()?.uid() == owner).then(|| folder.join(device))
 }
 
 /// The first command's gate will hold this one's output, so its run must answer for this one's losses.
@@ -144,7 +150,15 @@ impl Barrier for Durability {
     }
 
     fn note_keeper(&self) {
-        self.0.note_keeper();
+        _ = self.0.note_keeper();
+    }
+
+    fn abort(&self) {
+        _ = self.0.abort();
+    }
+
+    fn has_failed_call(&self) -> bool {
+        self.0.has_failed_call()
     }
 
     fn settle(&self) -> io::Result<()> {
@@ -173,14 +187,16 @@ fn describe_refusal(socket: &Path) -> String {
 fn explain(wrapper: &Wrapper, failure: GateFailure, ungated: impl Fn() -> Command) -> ! {
     let because = |reason: String| Failure::from(io::Error::other(reason));
     let ended = |failure: Failure| failure.during("the run was ended, and its last output dropped");
+    let without_gate = |reason: &str| -> ! {
+        _ = Run::cancel(&wrapper.directory);
+        wrapper.run_with_durable_closes(ungated(), reason)
+    };
     match failure {
         GateFailure::Exec(code) => wrapper.cannot_run(io::Error::from_raw_os_error(code)),
-        GateFailure::Supervised => wrapper.run_with_durable_closes(
-            ungated(),
+        GateFailure::Supervised => without_gate(
             "another run or the container's runtime already supervises this process",
         ),
-        GateFailure::Mappable(number) => wrapper.run_with_durable_closes(
-            ungated(),
+        GateFailure::Mappable(number) => without_gate(
             &format!("descriptor {number} is a file of the volume that could be mapped for writing"),
         ),
         GateFailure::Setup(reason) => wrapper.refuse(because(reason)),
@@ -195,6 +211,15 @@ fn explain(wrapper: &Wrapper, failure: GateFailure, ungated: impl Fn() -> Comman
         GateFailure::Shut(reason) => fail(
             ended(because(reason).during(format_args!("changes in {} may be lost", wrapper.path.display())))
                 .hint("All that the run had told of is safe. Mount the volume again if need be, and start another."),
+        ),
+        GateFailure::Unsaved(reason) => fail(
+            because(reason)
+                .during(format_args!("changes in {} may be lost", wrapper.path.display()))
+                .hint("Repeat the command."),
+        ),
+        GateFailure::Unserved(status) => fail(
+            Failure::new(format!("the command failed ({}) after the mount had failed one of its calls", ExitStatus::from_raw(status)))
+                .hint("`tarn status` shows whether the mount serves again. Then repeat the command."),
         ),
         GateFailure::KeeperDied => fail(ended(Failure::new("the process that held its gate was killed"))),
         GateFailure::Abandoned => fail(

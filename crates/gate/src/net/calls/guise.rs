@@ -1,11 +1,11 @@
-//! Dialling a Unix socket in a member's guise, so that the keeper's privileges open no door to it.
+//! Finding and dialling a Unix socket in a member's guise, so that the keeper's privileges open no door to it.
 
 use std::fs;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, open, openat2};
+use rustix::fs::{CWD, Mode, ResolveFlags, open, openat2};
 use rustix::io::Errno;
 use rustix::process::{Gid, Uid, chroot, fchdir, getgroups};
 use rustix::thread::{
@@ -14,10 +14,30 @@ use rustix::thread::{
 };
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::net::call::Call;
+use crate::net::call::{Call, FIND, Lookup};
 use crate::net::sockets::on_a_spare_thread;
 
-const FIND: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+/// Whether the caller may search the way to a socket, and write to that. If not, it may learn nothing of what is there.
+pub(super) fn may_reach(call: &Call, lookup: &Lookup) -> io::Result<bool> {
+    on_a_spare_thread(|| {
+        assume_rights_after(call, || Ok(()))?;
+        let written = lookup.finish().and_then(|file| {
+            let flags = libc::AT_EMPTY_PATH | libc::AT_EACCESS;
+            // SAFETY: the kernel reads an empty path.
+            let allowed = unsafe {
+                libc::syscall(
+                    libc::SYS_faccessat2,
+                    file.as_raw_fd(),
+                    c"".as_ptr(),
+                    libc::W_OK,
+                    flags,
+                )
+            };
+            Ok(nix::Error::result(allowed)?)
+        });
+        Ok(!written.is_err_and(|error| error.raw_os_error() == Some(libc::EACCES)))
+    })
+}
 
 /// Connects without waiting. It gives nothing if the keeper cannot do so as the caller would have.
 pub(super) fn dial(call: &Call, path: &Path) -> io::Result<Option<Socket>> {
@@ -43,8 +63,20 @@ pub(super) fn dial(call: &Call, path: &Path) -> io::Result<Option<Socket>> {
 /// Gives this thread the caller's root, working directory, groups, user and capabilities.
 fn assume(call: &Call) -> io::Result<()> {
     let its = |name| format!("/proc/{}/{name}", call.thread());
-    let (root, directory, status) =
-        (find(&its("root"))?, find(&its("cwd"))?, fs::read(its("status"))?);
+    let (root, directory) = (find(&its("root"))?, find(&its("cwd"))?);
+    // SAFETY: it leaves the table of descriptors shared.
+    let enter = || {
+        unsafe { unshare_unsafe(UnshareFlags::FS) }
+            .and_then(|()| fchdir(root))
+            .and_then(|()| chroot("."))
+            .and_then(|()| fchdir(directory))
+    };
+    assume_rights_after(call, || Ok(enter()?))
+}
+
+/// The same for its groups, user and capabilities alone, which are read before the `last_step` that needs the keeper's.
+fn assume_rights_after(call: &Call, last_step: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let status = fs::read(format!("/proc/{}/status", call.thread()))?;
     let status = String::from_utf8_lossy(&status);
     let numbers = |name| {
         let line = status.lines().find_map(|line| line.strip_prefix(name));
@@ -54,11 +86,7 @@ fn assume(call: &Call) -> io::Result<()> {
     let mut sets = capabilities(None)?;
     sets.effective &= call.capabilities()?;
 
-    // SAFETY: it leaves the table of descriptors shared.
-    unsafe { unshare_unsafe(UnshareFlags::FS) }?;
-    fchdir(root)?;
-    chroot(".")?;
-    fchdir(directory)?;
+    last_step()?;
     let groups: Vec<_> = numbers("Groups:").map(Gid::from_raw).collect();
     // Without root, neither the keeper nor a member can change them.
     if groups != getgroups()? {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
+use rustix::io::Errno;
 use socket2::Type;
 
 use super::confinement::Rules;
@@ -19,7 +20,15 @@ pub(super) async fn reach(
 ) -> io::Result<Answer> {
     for path in paths {
         let (shared, caller, to) = (supervisor.clone(), call.clone(), path.clone());
-        let locate = move || shared.unix.locate(&caller.socket()?, &caller.find(&to)?);
+        let locate = move || {
+            let (socket, lookup) = (caller.socket()?, caller.start_of(&to)?);
+            match lookup.finish().and_then(|file| shared.unix.locate(&socket, &file)) {
+                // The kernel will look these up again, with the caller's rights.
+                Ok(place @ (Place::Exempt | Place::Inside { .. })) => Ok(place),
+                _ if !guise::may_reach(&caller, &lookup)? => Err(Errno::ACCESS.into()),
+                found => found,
+            }
+        };
         // A path may lead through a filesystem that is slow to answer.
         match tokio::task::spawn_blocking(locate).await?? {
             Place::Exempt => {}
@@ -36,7 +45,7 @@ async fn connect(supervisor: &Supervisor, call: &Call, path: &Path) -> io::Resul
     if call.number() != libc::SYS_connect || member.r#type()? != Type::STREAM || is_probed(path) {
         return Err(unix.refuse(path));
     } else if member.peer_addr().is_ok() {
-        return Err(rustix::io::Errno::ISCONN.into());
+        return Err(Errno::ISCONN.into());
     } else if supervisor.confinement.may_have(call, Rules::SocketPaths) {
         // The keeper would dial, and cannot take on such rules.
         return Err(unix.refuse(path));
