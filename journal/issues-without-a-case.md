@@ -16,8 +16,7 @@ Nobody has seen these happen:
 - A mapping shows the wrong record after [a switch to `O_APPEND`](bugs/switched-append-shows-the-wrong-record.md).
 - A full or failing cache disk, a firewall that rejects, and a detached mount without root ([where the documents disagreed](where-the-documents-disagreed.md)).
 - A stalled cleanup of a8b8603e defeats a rollback's pin.
-- A firewall that goes by cgroup judges the first keeper for a guest, and a guest without `no_new_privs` gets round its rules for sockets' paths ([the fix that left them](bugs/guest-binds-a-port-that-its-landlock-forbids.md)).
-- Landlock judges the keeper once a sandboxed root has raised its `ulimit -q` again.
+- A firewall that goes by cgroup judges a member that has moved by the cgroup of its `tarn run` ([the fix that left that](bugs/guest-gets-round-its-cgroups-firewall.md)).
 - [A new watch](limbo.md#what-is-left) hears a made-up name, and one that is sent to another process misses changes.
 
 ## Seen and not traced

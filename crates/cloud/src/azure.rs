@@ -79,6 +79,16 @@ impl Settings {
         SECRETS.iter().any(|names| self.0.contains_key(names[0]))
     }
 
+    /// Whether a request would be signed with the machine's managed identity, for want of any other.
+    pub(crate) fn uses_machines_identity(&self) -> bool {
+        let has = |name| self.0.contains_key(name);
+        let has_client = has("AZURE_TENANT_ID") && has("AZURE_CLIENT_ID");
+        let has_source = has_client && (has("AZURE_CLIENT_SECRET") || has(TOKEN_FILE))
+            || has("AZURE_IDENTITY_ENDPOINT")
+            || self.0.get("AZURE_USE_AZURE_CLI").is_some_and(|it| is_yes(it));
+        self.has_endpoint() && !self.has_secret() && !has_source
+    }
+
     /// Whether they could lead to a request.
     pub(crate) fn has_endpoint(&self) -> bool {
         self.0.contains_key(ENDPOINT[0])

@@ -81,6 +81,13 @@ impl Confinement {
             }
             variables.insert(name, value);
         }
+        // A log with Azure settings of its own inherits none, and would go to the public address of its account.
+        let of_log = |name: &str| format!("TARN_LOG_{name}");
+        if variables.keys().any(|name| name.starts_with(&of_log(azure::PREFIX))) {
+            for (name, value) in self.route.iter().filter(|(name, _)| is_azures_route(name)) {
+                variables.entry(of_log(name)).or_insert_with(|| value.clone());
+            }
+        }
         let config = StoreConfig::from_variables(variables.clone());
         let configs = [config.for_fast_log(), config];
         let has_keys = configs.iter().all(StoreConfig::has_keys);
@@ -99,6 +106,17 @@ impl Confinement {
     }
 }
 
+/// Whether `given` settings would reach Azure as the machine itself, though they do not undo [`NO_AWS_KEYS`] to ask for that.
+/// The main store counts only if it `is_azure`.
+pub fn borrows_machines_identity(given: &BTreeMap<String, String>, is_azure: bool) -> bool {
+    let config = StoreConfig::from_variables(given.clone());
+    let has_log = given.keys().any(|name| name.starts_with("TARN_LOG_AZURE_"));
+    let is_asked = given.get(NO_AWS_KEYS[1].0).is_some_and(|it| it.eq_ignore_ascii_case("false"));
+    !is_asked
+        && (is_azure && config.azure().uses_machines_identity()
+            || has_log && config.for_fast_log().azure().uses_machines_identity())
+}
+
 fn is_azures_route(setting: &str) -> bool {
     azure::ENDPOINT.contains(&setting) || setting == azure::ALLOW_HTTP
 }
@@ -112,6 +130,42 @@ fn setting(variable: &str) -> Option<&str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn variables(given: &[(&str, &str)]) -> BTreeMap<String, String> {
+        given.iter().map(|(name, value)| (name.to_string(), value.to_string())).collect()
+    }
+
+    #[test]
+    fn a_log_in_azure_is_reached_by_the_operators_endpoint() {
+        let endpoint = ("AZURE_STORAGE_ENDPOINT", "https://host");
+        let admitted =
+            Confinement::to(StoreConfig::from_variables([endpoint])).admit(variables(&[
+                ("AZURE_STORAGE_SAS_TOKEN", "sig=1"),
+                ("TARN_LOG_AZURE_STORAGE_ACCOUNT", "elsewhere"),
+                ("TARN_LOG_AZURE_STORAGE_SAS_TOKEN", "sig=2"),
+            ]));
+        let log = StoreConfig::from_variables(admitted.ok().unwrap()).for_fast_log();
+        assert_eq!(log.into_variables().get(endpoint.0).map(String::as_str), Some(endpoint.1));
+    }
+
+    #[test]
+    fn the_machines_identity_in_azure_must_be_asked_for() {
+        let account = ("AZURE_STORAGE_ACCOUNT", "acme");
+        let borrows = |given: &[_], is_azure| {
+            let sent = StoreConfig::from_variables(variables(given)).into_variables();
+            borrows_machines_identity(&sent, is_azure)
+        };
+        assert!(borrows(&[account], true) && !borrows(&[account], false));
+        assert!(borrows(&[account, ("AZURE_CLIENT_ID", "assigned")], true));
+        assert!(borrows(&[("TARN_LOG_AZURE_STORAGE_ACCOUNT", "acme")], false));
+        for own in [
+            ("AWS_EC2_METADATA_DISABLED", "false"),
+            ("AZURE_STORAGE_KEY", "c2VjcmV0"),
+            ("IDENTITY_ENDPOINT", "http://127.0.0.1:1/token"),
+        ] {
+            assert!(!borrows(&[account, own], true), "{own:?}");
+        }
+    }
 
     #[test]
     fn nobody_reaches_azure_as_the_machine_or_with_its_secrets() {

@@ -18,5 +18,7 @@ mod url;
 
 pub use backend::CloudBackend;
 pub use config::{ConfigError, StoreConfig};
-pub use confinement::{Confinement, KEY_VARIABLE, NO_AWS_KEYS, Overreach};
+pub use confinement::{
+    Confinement, KEY_VARIABLE, NO_AWS_KEYS, Overreach, borrows_machines_identity,
+};
 pub use url::{PrefixUrl, Service, UrlError, VolumeUrl};

@@ -18,7 +18,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::process::{WaitOptions, wait};
 
 use crate::group;
-use crate::inherited::{Inherited, Lent};
+use crate::inherited::{Bookmark, Inherited, Lent};
 use crate::joining::Place;
 use crate::launch::{Launch, Session};
 use crate::link::{Link, Report, Resume};
@@ -93,6 +93,7 @@ pub fn run(
             return Err(io::Error::from(error).into());
         }
     };
+    let bookmark = stand_ins.bookmark();
     drop((keepers_link, slave, stand_ins, plan, place));
     let mut front = Front {
         link,
@@ -112,6 +113,7 @@ pub fn run(
     if let Err(Failure::KeeperDied | Failure::Abandoned) = outcome {
         members::end_all(Arc::new(barrier), &strangers);
     }
+    bookmark.into_iter().for_each(Bookmark::hand_back);
     front.terminal.iter_mut().for_each(Terminal::give_back);
     if let Stage::Starting = front.stage {
         blocked.restore()?;

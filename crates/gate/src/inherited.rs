@@ -8,7 +8,9 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::fs::fchown;
 use std::os::unix::net::UnixStream;
 
-use rustix::fs::{AtFlags, FileType, OFlags, StatxFlags, fcntl_getfl, makedev, statx};
+use rustix::fs::{
+    AtFlags, FileType, OFlags, SeekFrom, StatxFlags, fcntl_getfl, makedev, seek, statx, tell,
+};
 use rustix::net::SocketType;
 use rustix::net::sockopt::{socket_acceptconn, socket_type};
 
@@ -60,11 +62,7 @@ impl Inherited {
             let stand_in = match treatment {
                 Treatment::AsItIs => continue,
                 Treatment::Terminal => terminal.expect("the survey has seen it").try_clone()?,
-                Treatment::ReopenToRead => {
-                    let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
-                    let path = format!("/proc/self/fd/{number}");
-                    rustix::fs::open(path, flags, 0.into())?
-                }
+                Treatment::ReopenToRead => reopen_to_read(number)?,
                 Treatment::Output(file) | Treatment::Socket(file) => {
                     if let Entry::Vacant(vacancy) = stand_ins.entry(file) {
                         let (kind, inside, stand_in) = if let Treatment::Socket(_) = treatment {
@@ -117,7 +115,25 @@ pub(crate) struct StandIns {
 #[derive(Default)]
 pub(crate) struct Lent(Vec<(RawFd, OwnedFd)>);
 
+/// The stand-in for a file that is standard input, and the position at which it began.
+pub(crate) struct Bookmark(OwnedFd, u64);
+
+impl Bookmark {
+    /// Has the caller read on from where members have stopped.
+    pub(crate) fn hand_back(self) {
+        if let Some(position) = tell(&self.0).ok().filter(|it| *it != self.1) {
+            _ = seek(borrow(0), SeekFrom::Start(position));
+        }
+    }
+}
+
 impl StandIns {
+    pub(crate) fn bookmark(&self) -> Option<Bookmark> {
+        let (_, input) = self.numbered.iter().find(|it| it.0 == 0)?;
+        let position = tell(input).ok()?;
+        Some(Bookmark(input.try_clone().ok()?, position))
+    }
+
     /// Puts them under their numbers in this process, for a child to inherit.
     pub(crate) fn install(self) -> io::Result<Vec<Channel>> {
         self.numbered.iter().try_for_each(|(number, stand_in)| put(stand_in, *number))?;
@@ -176,8 +192,10 @@ fn treatment(
             Err(Failure::Mappable(number))
         }
         FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
-        // A copy would not share its position, and programs do not write to their input.
-        FileType::RegularFile if number == 0 => Ok(Treatment::AsItIs),
+        FileType::RegularFile if number == 0 && access == OFlags::RDWR => match reopen_to_read(0) {
+            Ok(_) => Ok(Treatment::ReopenToRead),
+            Err(_) => refuse("a writable file that this user may not open"),
+        },
         // It may be there to be locked, and a lock on a pipe would exclude nobody.
         FileType::RegularFile if number > 2 => refuse("a writable file on another filesystem"),
         FileType::CharacterDevice if is_mute => Ok(Treatment::AsItIs),
@@ -200,6 +218,13 @@ fn treatment(
         },
         _ => refuse("not a file, a pipe or a socket"),
     }
+}
+
+fn reopen_to_read(number: RawFd) -> io::Result<OwnedFd> {
+    let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let copy = rustix::fs::open(format!("/proc/self/fd/{number}"), flags, 0.into())?;
+    _ = tell(borrow(number)).and_then(|position| seek(&copy, SeekFrom::Start(position)));
+    Ok(copy)
 }
 
 fn borrow(number: RawFd) -> BorrowedFd<'static> {

@@ -18,7 +18,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
-use nix::unistd::{Pid, getegid, geteuid};
+use nix::unistd::{Pid, getegid, geteuid, getpid};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
@@ -29,7 +29,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::gate::Gate;
 use crate::link::Link;
-use crate::net::{Entrance, Network};
+use crate::net::{Entrance, Maker, Network, hides_landlock_rules};
 
 /// A door is busy only while it opens or closes.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -57,6 +57,8 @@ pub struct Guest {
     /// `None` if the keeper is another user's.
     pub(crate) user_namespace: Option<OwnedFd>,
     pub(crate) entrance: Arc<Entrance>,
+    /// Where it is asked for sockets, if it is in another cgroup than the first keeper.
+    pub(crate) orders: Option<Link>,
     line: Link,
     /// One request is made at a time.
     asking: Mutex<()>,
@@ -113,20 +115,26 @@ impl Guest {
         // A keeper that is stopped must not hold up the users who may not join it anyway.
         socket.set_read_timeout((!is_own).then_some(PATIENCE))?;
         socket.connect(door)?;
-        if getsockopt(&socket, PeerCredentials)?.uid() != owner {
-            return Err(io::Error::new(
-                ErrorKind::PermissionDenied,
-                "another user has taken its name",
-            ));
+        let first = getsockopt(&socket, PeerCredentials)?;
+        let refuse = |reason| Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+        if first.uid() != owner {
+            return refuse("another user has taken its name");
+        } else if hides_landlock_rules() {
+            return refuse("it has Landlock rules without no_new_privs");
         }
+        let is_apart = cgroup_of(getpid().as_raw()) != cgroup_of(first.pid());
+        let (orders, its_end) = is_apart.then(Link::pair).transpose()?.unzip();
         let line = Link::from(OwnedFd::from(socket));
-        line.send(&Vec::from_iter(exempt_sockets.iter().map(|it| it.as_os_str())));
+        line.send_with_descriptors(
+            &Vec::from_iter(exempt_sockets.iter().map(|it| it.as_os_str())),
+            its_end.as_ref().map(AsFd::as_fd).as_slice(),
+        );
         let (token, [user_namespace, network, keeper]) =
             line.receive_with_descriptors().ok_or_else(ended)?;
         SockRef::from(&line).set_read_timeout(None)?;
         let entrance = Arc::new(Entrance::from_parts([network, keeper], is_own));
         let user_namespace = is_own.then_some(user_namespace);
-        Ok(Self { token, user_namespace, entrance, line, asking: Mutex::default() })
+        Ok(Self { token, user_namespace, entrance, orders, line, asking: Mutex::default() })
     }
 
     /// Blocks as at the first keeper's gate.
@@ -150,6 +158,12 @@ impl Guest {
         self.line.send(&request);
         self.line.receive::<bool>().map(drop).ok_or_else(ended)
     }
+}
+
+/// Its place in the unified hierarchy, which is the one that sockets remember.
+fn cgroup_of(process: i32) -> Option<String> {
+    let places = fs::read_to_string(format!("/proc/{process}/cgroup")).ok()?;
+    places.lines().find_map(|line| line.strip_prefix("0::")).map(str::to_owned)
 }
 
 fn ended() -> io::Error {
@@ -178,6 +192,8 @@ impl Guests {
     ) -> Arc<Self> {
         let (runtime, present) = (Handle::current(), TaskTracker::new());
         present.close();
+        // Guests then see this process as their peer, and not the front, which it can outlive.
+        _ = door.listener.listen(i32::MAX);
         let (door, token) = (Arc::new(door.listener), door.token);
         let listener = Some(door.clone()).into();
         let guests = Arc::new(Self { listener, token, gate, network, runtime, present });
@@ -224,13 +240,14 @@ impl Guests {
 
     fn serve(&self, line: Link, another_user: Option<u32>) -> Option<()> {
         let _runtime = self.runtime.enter();
-        let exempt_sockets: Vec<OsString> = line.receive()?;
+        let (exempt_sockets, mut orders) = line.receive_with_any::<Vec<OsString>>()?;
+        let maker = orders.pop().map(|it| Maker::new(it.into())).transpose().ok()?;
         let _exemption =
             self.network.exempt(exempt_sockets.into_iter().map(PathBuf::from).collect());
         let guest = getsockopt(&line, PeerCredentials).ok()?.pid();
         let (user_namespace, [network, keeper]) = (
             File::open("/proc/self/ns/user").ok()?,
-            self.network.guest_entrance(guest, another_user).ok()?,
+            self.network.guest_entrance(guest, another_user, maker).ok()?,
         );
         line.send_with_descriptors(
             &self.token,

@@ -19,7 +19,7 @@ use crate::joining::{Door, Guest, Guests, Place};
 use crate::launch::{self, Launch, Launched};
 use crate::link::{Link, Report, Resume};
 use crate::members;
-use crate::net::Network;
+use crate::net::{Maker, Network};
 use crate::parting::Detachable;
 use crate::plan::{Barrier, Failure};
 use crate::relay::Relays;
@@ -235,6 +235,10 @@ impl Keeper {
         });
         if let Some(guest) = self.guest.clone() {
             let keeper = self.clone();
+            if guest.orders.is_some() {
+                let guest = guest.clone();
+                thread::spawn(move || guest.orders.iter().for_each(Maker::serve));
+            }
             thread::spawn(move || keeper.tell(Event::Shut(guest.await_end())));
         }
         let (keeper, runtime) = (self.clone(), tokio::runtime::Handle::current());

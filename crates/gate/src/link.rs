@@ -83,6 +83,12 @@ impl Link {
     pub(crate) fn receive_with_descriptors<T: DeserializeOwned, const N: usize>(
         &self,
     ) -> Option<(T, [OwnedFd; N])> {
+        let (message, descriptors) = self.receive_with_any()?;
+        Some((message, descriptors.try_into().ok()?))
+    }
+
+    /// The same for a message that can come with any number of descriptors.
+    pub(crate) fn receive_with_any<T: DeserializeOwned>(&self) -> Option<(T, Vec<OwnedFd>)> {
         let mut bytes = [0; MESSAGE_BYTES_MAX];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS_MAX))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
@@ -102,7 +108,7 @@ impl Link {
             Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
             _ => Vec::new(),
         };
-        postcard::from_bytes(&bytes[..length]).ok().zip(descriptors.try_into().ok())
+        postcard::from_bytes(&bytes[..length]).ok().map(|message| (message, descriptors))
     }
 }
 

@@ -13,6 +13,7 @@ mod device;
 mod filter;
 mod inbound;
 mod kept;
+mod maker;
 mod namespace;
 mod netlink;
 mod outbound;
@@ -36,12 +37,13 @@ use rustix::thread::{CapabilitySet, capabilities};
 use crate::gate::Gate;
 pub use crate::user::User;
 use call::Origin;
-pub(crate) use calls::Entrance;
 use calls::Supervisor;
+pub(crate) use calls::{Entrance, hides_landlock_rules};
 use census::Closings;
 use datagrams::Datagrams;
 use inbound::Inbound;
 use kept::KeptSockets;
+pub(crate) use maker::Maker;
 use outbound::Outbound;
 use packets::{Packet, TAP_PACKETS, Tap};
 use sides::Sides;
@@ -117,8 +119,10 @@ impl Network {
         &self,
         process: i32,
         another_user: Option<u32>,
+        maker: Option<Maker>,
     ) -> io::Result<[OwnedFd; 2]> {
-        let origin = calls::origin_of_guest(process);
+        let may_have_path_rules = calls::may_bring_path_rules(process);
+        let origin = Origin::Guest { may_have_path_rules, maker: maker.map(Arc::new) };
         Entrance::new(self.supervisor.clone(), another_user, origin).map(Entrance::into_parts)
     }
 

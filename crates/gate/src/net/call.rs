@@ -19,6 +19,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use rustix::thread::{CapabilitySet, capabilities};
 use socket2::Socket;
 
+use super::maker::Maker;
 use crate::user::User;
 
 pub(super) const FIND: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
@@ -29,10 +30,10 @@ pub(super) const SIGNAL_POLL: Duration = Duration::from_millis(50);
 const ERESTARTSYS: i32 = 512;
 
 /// How the members under one filter have come into the run. The keeper has not seen what a guest did before that.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Origin {
     First,
-    Guest { may_have_path_rules: bool },
+    Guest { may_have_path_rules: bool, maker: Option<Arc<Maker>> },
 }
 
 /// The calls that one filter reports.
@@ -77,7 +78,7 @@ impl Iterator for Calls {
                 libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut notice)
             } == 0
             {
-                return Some(Call { listener: self.0.clone(), notice, origin: self.1 });
+                return Some(Call { listener: self.0.clone(), notice, origin: self.1.clone() });
             }
             let mut listener = [PollFd::new(&self.0, PollFlags::IN)];
             if poll(&mut listener, None).is_ok() && listener[0].revents().contains(PollFlags::HUP) {
@@ -123,6 +124,14 @@ impl Call {
         let real = |name| field(self.thread(), "status", name);
         let (uid, gid) = real("Uid").zip(real("Gid")).ok_or(Errno::SRCH)?;
         self.ensure_waiting().map(|()| User { uid, gid })
+    }
+
+    /// Who makes the stand-ins for the caller's sockets, if not this keeper.
+    pub(super) fn maker(&self) -> Option<Arc<Maker>> {
+        match &self.origin {
+            Origin::First => None,
+            Origin::Guest { maker, .. } => maker.clone(),
+        }
     }
 
     pub(super) fn thread(&self) -> i32 {

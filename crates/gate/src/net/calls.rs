@@ -26,13 +26,13 @@ use super::datagrams::Datagrams;
 use super::inbound::Inbound;
 use super::kept::KeptSockets;
 use super::outbound::Outbound;
-use super::owners::owner_of;
 use super::packets::ignore_other_machines;
 use super::policy;
 use super::sides::Sides;
 use super::sockets::{canonical, local_address, loopback_like};
 use super::unix::{UnixSockets, refuse_descriptors};
-pub(super) use confinement::origin_of_guest;
+pub(crate) use confinement::hides_landlock_rules;
+pub(super) use confinement::may_bring_path_rules;
 use confinement::{Confinement, Rules, has_own_label};
 pub(crate) use entrance::Entrance;
 
@@ -102,6 +102,7 @@ impl Supervisor {
                     self.kept.keep(socket, call.descriptor_link())?;
                     return Ok(Some(Work::ListenAtPath));
                 }
+                self.sides.owners.note(&socket, call.maker())?;
                 Ok((self.kind(&socket)? == Kind::Tcp).then_some(Work::Listen(socket)))
             }
             libc::SYS_accept | libc::SYS_accept4 => {
@@ -148,7 +149,9 @@ impl Supervisor {
                         self.sides.namespace.follow_route(to)?;
                     }
                     match kind {
-                        Kind::Tcp => owners.note_dialler(&socket).and(self.outbound.expect(to))?,
+                        Kind::Tcp => {
+                            owners.note(&socket, call.maker()).and(self.outbound.expect(to))?
+                        }
                         _ => self.datagrams.expect(to)?,
                     }
                     sends = kind == Kind::Udp;
@@ -164,7 +167,8 @@ impl Supervisor {
 
     /// A UDP socket's port must be free on the host too, or it would get what members send to a server there.
     fn prepare_sender(&self, call: &Call, socket: Socket) -> io::Result<()> {
-        let (owner, address) = (owner_of(&socket)?, local_address(&socket)?);
+        self.sides.owners.note(&socket, call.maker())?;
+        let (owner, address) = (self.sides.owners.of(&socket)?, local_address(&socket)?);
         let port = match address.port() {
             0 => self.binder(call, socket, address).and_then(|(binder, socket)| {
                 self.datagrams.bind_implicitly(&socket, address, binder)
@@ -185,10 +189,11 @@ impl Supervisor {
         socket: Socket,
         address: SocketAddr,
     ) -> io::Result<(Binder<'a>, Socket)> {
-        match self.confinement.may_have(call, Rules::Ports) {
-            true => Binder::caller(call, socket, address, &self.sides),
-            false => Ok((Binder::KEEPER, socket)),
-        }
+        let (binder, socket) = match self.confinement.may_have(call, Rules::Ports) {
+            true => Binder::caller(call, socket, address, &self.sides)?,
+            false => (Binder::KEEPER, socket),
+        };
+        self.sides.owners.note(&socket, call.maker()).map(|()| (binder, socket))
     }
 
     fn bind(&self, call: &Call, address: SocketAddr) -> io::Result<Option<Work>> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use parking_lot::Mutex;
@@ -11,47 +12,67 @@ use rustix::process::{Gid, getegid, geteuid, getgroups};
 use rustix::thread::set_thread_groups;
 use socket2::Socket;
 
+use super::maker::Maker;
 use crate::user::User;
 
 /// Far more connections than can be waiting to be dialled.
-const DIALLERS_MAX: usize = 1 << 16;
+const UNUSUAL_MAX: usize = 1 << 16;
+
+/// Whose a stand-in is, and who makes it if not this keeper.
+#[derive(Clone)]
+pub(super) struct Owner {
+    pub(super) user: User,
+    pub(super) maker: Option<Arc<Maker>>,
+}
 
 pub(super) struct Owners {
     /// The user that the command starts as.
     usual: User,
-    /// By inode, the latest TCP sockets to be connected that have another group. The census tells only a socket's user.
-    groups: Mutex<BTreeMap<u64, u32>>,
+    /// By inode, the latest sockets to be used that have another group, or a maker. The census tells only a socket's user.
+    unusual: Mutex<BTreeMap<u64, Owner>>,
     /// By port, since a UDP socket may be closed by the time that its datagram is seen.
-    senders: Mutex<HashMap<u16, User>>,
+    senders: Mutex<HashMap<u16, Owner>>,
 }
 
 impl Owners {
     pub(super) fn new(user: Option<User>) -> Self {
         let usual = user.unwrap_or(User { uid: geteuid().as_raw(), gid: getegid().as_raw() });
-        Self { usual, groups: Mutex::default(), senders: Mutex::default() }
+        Self { usual, unusual: Mutex::default(), senders: Mutex::default() }
     }
 
-    pub(super) fn note_dialler(&self, member: &Socket) -> io::Result<()> {
-        let (found, mut groups) = (fstat(member)?, self.groups.lock());
-        if found.st_gid != self.usual.gid {
-            if groups.len() == DIALLERS_MAX {
-                groups.pop_first();
+    /// Call it before a `member`'s socket can need a stand-in.
+    pub(super) fn note(&self, member: &Socket, maker: Option<Arc<Maker>>) -> io::Result<()> {
+        let (found, mut unusual) = (fstat(member)?, self.unusual.lock());
+        if found.st_gid != self.usual.gid || maker.is_some() {
+            if unusual.len() == UNUSUAL_MAX {
+                unusual.pop_first();
             }
-            groups.insert(found.st_ino, found.st_gid);
+            let user = User { uid: found.st_uid, gid: found.st_gid };
+            unusual.insert(found.st_ino, Owner { user, maker });
         }
         Ok(())
     }
 
-    pub(super) fn dialler(&self, uid: u32, inode: u64) -> User {
-        User { uid, gid: self.groups.lock().get(&inode).copied().unwrap_or(self.usual.gid) }
+    pub(super) fn of(&self, member: &Socket) -> io::Result<Owner> {
+        Ok(Owner { user: owner_of(member)?, ..self.dialler(0, fstat(member)?.st_ino) })
     }
 
-    pub(super) fn note_sender(&self, port: u16, owner: User) {
+    pub(super) fn dialler(&self, uid: u32, inode: u64) -> Owner {
+        let noted = self.unusual.lock().get(&inode).cloned();
+        let Owner { user, maker } = noted.unwrap_or_else(|| self.usual());
+        Owner { user: User { uid, ..user }, maker }
+    }
+
+    pub(super) fn note_sender(&self, port: u16, owner: Owner) {
         self.senders.lock().insert(port, owner);
     }
 
-    pub(super) fn sender(&self, port: u16) -> User {
-        self.senders.lock().get(&port).copied().unwrap_or(self.usual)
+    pub(super) fn sender(&self, port: u16) -> Owner {
+        self.senders.lock().get(&port).cloned().unwrap_or_else(|| self.usual())
+    }
+
+    fn usual(&self) -> Owner {
+        Owner { user: self.usual, maker: None }
     }
 }
 

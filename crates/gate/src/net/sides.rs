@@ -10,7 +10,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use super::census::Census;
 use super::namespace::Namespace;
-use super::owners::{Owners, owner_of};
+use super::owners::{Owner, Owners};
 use super::packets::Packets;
 use super::reservations::Reservations;
 use super::roster::Roster;
@@ -58,9 +58,12 @@ impl Sides {
     }
 
     /// A new non-blocking socket on the host, of the same family as `like`.
-    pub(super) fn outside(&self, owner: User, like: SocketAddr, kind: Type) -> io::Result<Socket> {
-        let make = || Socket::new(Domain::for_address(like), kind.nonblocking(), None);
-        let socket = owner.make(make)?;
+    pub(super) fn outside(&self, owner: Owner, like: SocketAddr, kind: Type) -> io::Result<Socket> {
+        let domain = Domain::for_address(like);
+        let socket = match owner.maker {
+            Some(maker) => maker.make(owner.user, (domain, kind), &self.namespace),
+            None => owner.user.make(|| Socket::new(domain, kind.nonblocking(), None)),
+        }?;
         if kind == Type::STREAM {
             socket.set_tcp_nodelay(true)?;
             socket.set_tcp_keepalive(&KEEPALIVE)?;
@@ -70,7 +73,7 @@ impl Sides {
 
     /// A socket on the host that will claim as much as a member's does, once it is bound to `address`.
     pub(super) fn twin(&self, member: &Socket, address: SocketAddr) -> io::Result<Socket> {
-        let twin = self.outside(owner_of(member)?, address, member.r#type()?)?;
+        let twin = self.outside(self.owners.of(member)?, address, member.r#type()?)?;
         twin.set_reuse_port(member.reuse_port()?)?;
         if let Some(range) = port_range(member) {
             set_option(&twin, libc::SOL_IP, IP_LOCAL_PORT_RANGE, range)?;

@@ -7,7 +7,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use tarn_api::{Kind, MountRequest, RootOptions};
-use tarn_cloud::{Confinement, Overreach, StoreConfig};
+use tarn_cloud::{
+    Confinement, Overreach, Service, StoreConfig, VolumeUrl, borrows_machines_identity,
+};
 
 use crate::access::Variables;
 use crate::failure::Failure;
@@ -46,6 +48,12 @@ impl Policy {
     ) -> Result<MountRequest, Failure> {
         let directory = self.place(caller, &request.directory)?;
         if caller.is_root() {
+            let is_azure =
+                request.url.parse().is_ok_and(|it: VolumeUrl| it.service() == Service::Azure);
+            if borrows_machines_identity(&request.variables, is_azure) {
+                return Err(refusal("an Azure account is named, with no key, token or identity")
+                    .hint("To use the machine's identity, set AWS_EC2_METADATA_DISABLED=false."));
+            }
             return Ok(MountRequest { directory, ..request });
         }
         if request.root_options != RootOptions::default() {

@@ -35,6 +35,17 @@ fn input_is_read_no_further_than_the_command_reads_it() {
 }
 
 #[test]
+fn a_file_that_is_its_input_cannot_be_written() {
+    let rig = &Rig::new();
+    let said = rig.run(
+        &rig.testbed.mount(),
+        "echo old >$local/file
+        tarn run . -- sh -c 'echo new >&0' <>$local/file 2>/dev/null || cat $local/file",
+    );
+    assert_eq!(said, "old");
+}
+
+#[test]
 fn redirections_are_complete_when_it_returns_and_those_on_the_volume_are_durable() {
     let rig = &Rig::new();
     let mount = rig.testbed.mount();

@@ -41,7 +41,7 @@ impl Entrance {
         // On a thread, since whoever spawns the child is blocked until it has entered.
         thread::Builder::new()
             .name("entrance".into())
-            .spawn(move || admit(&children, another_user, origin, &supervisor, &runtime))?;
+            .spawn(move || admit(&children, another_user, &origin, &supervisor, &runtime))?;
         Ok(Entrance::from_parts([namespace.into(), keeper.into()], another_user.is_none()))
     }
 
@@ -93,7 +93,7 @@ impl Entrance {
 fn admit(
     mut children: &UnixStream,
     another_user: Option<u32>,
-    origin: Origin,
+    origin: &Origin,
     supervisor: &Arc<Supervisor>,
     runtime: &Handle,
 ) -> io::Result<()> {
@@ -102,7 +102,7 @@ fn admit(
         let child = read_number(children)?;
         parent =
             parent.or_else(|| Some(supervisor.sides.keepers.add(field(child, "status", "PPid")?)));
-        let (supervisor, runtime) = (supervisor.clone(), runtime.clone());
+        let (supervisor, runtime, origin) = (supervisor.clone(), runtime.clone(), origin.clone());
         let started = fetch(child, read_number(children)?, another_user).and_then(|listener| {
             thread::Builder::new().name("supervisor".into()).spawn(move || {
                 let _runtime = runtime.enter();

@@ -64,14 +64,13 @@ pub(super) fn dial(call: &Call, path: &Path) -> io::Result<Option<Socket>> {
 fn assume(call: &Call) -> io::Result<()> {
     let its = |name| format!("/proc/{}/{name}", call.thread());
     let (root, directory) = (find(&its("root"))?, find(&its("cwd"))?);
-    // SAFETY: it leaves the table of descriptors shared.
-    let enter = || {
-        unsafe { unshare_unsafe(UnshareFlags::FS) }
-            .and_then(|()| fchdir(root))
-            .and_then(|()| chroot("."))
-            .and_then(|()| fchdir(directory))
-    };
-    assume_rights_after(call, || Ok(enter()?))
+    assume_rights_after(call, || {
+        // SAFETY: it leaves the table of descriptors shared.
+        unsafe { unshare_unsafe(UnshareFlags::FS) }?;
+        fchdir(root)?;
+        chroot(".")?;
+        Ok(fchdir(directory)?)
+    })
 }
 
 /// The same for its groups, user and capabilities alone, which are read before the `last_step` that needs the keeper's.
