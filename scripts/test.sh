@@ -26,7 +26,7 @@ test_build() { step test-build tail cargo build --locked --workspace --all-targe
 waiting_reproducers() { step waiting-reproducers failed_cases reproducers waiting; }
 
 rust_tests() {
-    step tests failed_tests isolate 45m cargo nextest run --locked --workspace
+    step tests failed_tests isolate 45m cargo nextest run --locked --workspace --profile ci
     step documentation-tests tail cargo test --locked --workspace --doc --quiet
 }
 

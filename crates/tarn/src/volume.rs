@@ -7,6 +7,7 @@ use std::sync::Arc;
 use hyper::http::uri::Authority;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
+use tarn_api::Kind;
 use tarn_chunks::CacheConfig;
 use tarn_cloud::{CloudBackend, PrefixUrl, Service, StoreConfig, VolumeUrl};
 use tarn_format::{Encryption, ForkId, Head, PinKey};
@@ -254,6 +255,15 @@ impl Volume {
 
     pub(crate) async fn listen(&self, network: &NetworkArgs) -> Result<TlsNetwork, Failure> {
         network.check()?;
+        // A snapshot is a volume of its own, and nothing in its head keeps a steward out.
+        if !self.is_snapshot
+            && self.url.contains("/snapshot/")
+            && let Ok(head) = self.head().await
+            && let Some(volume) = tarn_volume::container_of(&self.url, head.fork_id())
+        {
+            return Err(Failure::of(Kind::Refused, "it is a snapshot, which never changes")
+                .hint(format!("Name it as {volume}@NAME, or fork it by this URL.")));
+        }
         let bind = |listen| {
             TlsNetwork::bind(self.url.clone(), listen, network.advertise.clone(), &self.endpoint)
         };

@@ -65,6 +65,7 @@ pub use fork::{Source as Parent, Vacancy, fork, fork_into};
 pub use fsck::{Depth, Report, fsck};
 pub use history::{Points, open_point};
 pub use hold::Hold;
+pub use lineage::container_of;
 pub use losses::list_losses;
 pub use merge::{Exclusions, Merge, Merged, Side, merge};
 pub use move_log::{Moved, Uncheckpointed, check_at_rest, move_log};

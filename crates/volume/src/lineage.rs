@@ -71,7 +71,7 @@ fn is_snapshot(member: &Ancestor) -> bool {
 }
 
 /// The URL of the volume of which `url` is a snapshot, if it is one.
-pub(crate) fn container_of(url: &str, id: ForkId) -> Option<&str> {
+pub fn container_of(url: &str, id: ForkId) -> Option<&str> {
     url.strip_suffix(&format!("/snapshot/{:016x}", id.0))
 }
 
