@@ -205,7 +205,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Partly replaced:** with [a second copy](second-copy.md), no change is made again. |
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |
 | [How soon can the others go on, and what else made them wait?](going-on-in-time.md) | A read lease of 1.6 s, and one wait for all who fall silent with the steward. |
-| [What of programs that outlive their writes?](programs-that-outlive-their-writes.md) | They get errors, and are not shown the file without them. |
+| [What of programs that outlive their writes?](stopping-after-lost-writes.md) | Their whole mount stops. That **replaced** [refusing them by their age](programs-that-outlive-their-writes.md). |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and through an old descriptor only if that has lost nothing. |
 | [What does a lapse do to runs?](runs-and-lapses.md) | With `--rejoin` they outlive one that lost nothing, and their own losses need no operator. |
 | [How can a control plane say that a worker is gone?](expulsions.md) | By a record in the head, which ends its write lease and not its read lease. |

@@ -79,7 +79,7 @@ The first guess was a `sync` from elsewhere on the machine. But a mount of anoth
 - **`watched-tree-shows-a-name-that-never-was`** overflowed its own queue of events, and [is mended](changed-tests.md#a-case-that-filled-its-own-queue). It then failed 2 runs of 48 for real: a `stat` gave `ESTALE`, and a watch heard a made-up name.
   With the fix above it held in 160 of 160. We did not show that those two had the same cause.
 - **The checker's `replacements`** got an `EIO` from an `msync`, 2.4 s after every daemon had been killed. That mount had lost writes to the file, and an `fsync` had failed for them 0.3 s before. Both calls' bytes were saved.
-  We take it that the kernel gave the first error by itself and sent no request, so that the daemon still had its own to give. That is not proved, and **it is not fixed**. The judge is unchanged, so CI can fail on it again.
+  We take it that the kernel gave the first error by itself and sent no request, so that the daemon still had its own to give. That is not proved, and **it is not fixed**. That guess [was wrong](bugs/each-old-descriptor-hears-of-a-loss-once.md).
 
 So three runs in a row have not passed within 18 minutes.
 

@@ -1,5 +1,7 @@
 # Programs that outlive their writes
 
+**Partly replaced:** [the whole mount now stops](stopping-after-lost-writes.md), and no program is dated.
+
 On a disk, whatever loses unsynced writes also ends the programs that made them. With `--restart` or `--rejoin` they go on.
 PostgreSQL then [counted 1,130 of 10,000 committed rows](bugs/restart-makes-postgres-drop-committed-rows.md), and a vacuum lost the rest.
 Failing the descriptor that had written was not enough: its other processes have their own, and open more.

@@ -6,6 +6,7 @@ import sys
 import time
 from pathlib import Path
 
+from lost_extensions import rejoin
 from rig import Rig
 
 SAVER = """
@@ -18,7 +19,7 @@ print(flush=True), time.sleep(600)
 
 
 def snapshot_and_spoil(rig: Rig, *files: Path) -> None:
-    """Takes the snapshot "good", and kills the daemon of mount "a" in the middle of a rewrite of `files`."""
+    """Takes the snapshot "good", and kills the daemon of mount "a" in the middle of a rewrite of `files`. The mount then rejoins."""
     rig.tarn("snapshot", rig.url, "good", check=True)
     saver = subprocess.Popen([sys.executable, "-c", SAVER, *files], stdout=subprocess.PIPE)
     assert saver.stdout
@@ -28,3 +29,4 @@ def snapshot_and_spoil(rig: Rig, *files: Path) -> None:
     time.sleep(3)
     saver.kill()
     saver.wait()
+    rejoin(rig)

@@ -59,23 +59,27 @@ def check(rig, point, lose_writes):
     rig.expect(start_looker(point)() == "EIO", "a new program was shown the file while its writer had it open")
     expect([], 14, "their writer")
     expect([], 14, "a new worker, after the writer's exit,")
-    rig.expect(start_looker(point)() == "saved", "a new program does not see the saved bytes")
-    size = subprocess.run(["stat", "--format", "%s", point / "table"], check=True, capture_output=True).stdout
-    rig.expect(size == b"5\n", f"a new program saw the size {size}")
+    rig.expect(start_looker(point)() == "EIO", "a new program was shown the file after its writer's exit")
     rig.tarn("upgrade", point, check=True)
     expect([], 14, "a new worker, after an upgrade,")
+    rig.expect(subprocess.run(["sync", point / "table"], check=False).returncode != 0, "an fsync has succeeded")
+    expect([], 14, "a new worker, after an fsync had failed,")
+    rejoin(rig)
+    rig.expect(start_looker(point)() == "saved", "after the rejoin, a new program does not see the saved bytes")
+    size = subprocess.run(["stat", "--format", "%s", point / "table"], check=True, capture_output=True).stdout
+    rig.expect(size == b"5\n", f"after the rejoin, a new program saw the size {size}")
     rig.expect(subprocess.run(["sync", point / "table"], check=False).returncode != 0, "no fsync has told of the loss")
-    expect([5], 5, "a new worker, after an fsync had failed,")
+    expect([5], 5, "a new worker, after the rejoin,")
 
 
 def check_lapse(rig):
     def lapse():
         rig.pause("a"), time.sleep(34), rig.resume("a")
-        rig.tarn("rejoin", rig.home / "a", check=True)
+        os.listdir(rig.home / "a")
 
     rig.start(latency="2")
     rig.mount("b")
-    check(rig, rig.mount("a"), lapse)
+    check(rig, rig.mount("a", "--rejoin"), lapse)
 
 
 LOOKER = """
@@ -117,6 +121,12 @@ def kill_daemon(rig):
         time.sleep(0.01)
 
 
+def rejoin(rig, name="a"):
+    """Does the operator's part for a mount that has stopped, once it has a daemon that serves."""
+    os.statvfs(rig.home / name)
+    rig.tarn("rejoin", rig.home / name, check=True)
+
+
 def saved_bytes(path):
-    """What a new program reads. This one has outlived the file's lost writes, and is refused."""
+    """What a new program reads."""
     return subprocess.run(["cat", path], check=True, stdout=subprocess.PIPE).stdout

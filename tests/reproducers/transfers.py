@@ -159,6 +159,7 @@ class Bank:
         with self.excusing(mount):
             self.has_restarted = True
             self.rig.restart(mount)
+            self.rig.tarn("rejoin", self.rig.home / mount, check=True)
 
     def upgrade(self, mount):
         self.rig.tarn("upgrade", self.rig.home / mount, check=True)

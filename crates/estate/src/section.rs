@@ -70,7 +70,7 @@ pub enum Section {
     GivenUp = 30,
     /// The last lookups of a thread that found a file, by that thread.
     Sighting = 32,
-    /// When a handle whose writes were not saved was last closed, or that its writer has heard, by the inode and the handle.
+    /// Whether the writer has heard that a handle's writes were not saved, by the inode and the handle.
     FailedClose = 35,
     /// The size that uncommitted writes have given a file, by its inode.
     WrittenSize = 36,
@@ -87,6 +87,8 @@ pub enum Section {
     SecondTry = 79,
     /// The pages that a read may have pinned, by their inode.
     Suspects = 71,
+    /// A file whose staged writes only runs' members have made or seen, by its inode.
+    MembersWrites = 91,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use tarn_coordination::{Began, Life, Mount, Right, Timing, Transaction};
+use tarn_coordination::{Began, Life, Mount, Party, Right, Timing, Transaction};
 use tarn_format::{Attributes, Ino, Key, Kind, Time};
 use tarn_host::HostRef;
 use tokio::time::sleep;
@@ -42,6 +42,11 @@ impl Context {
     /// Fails unless this mount may write, and has not lapsed since `life`.
     pub(crate) fn require_writer(&self, life: Life) -> Result<()> {
         Ok(self.mount.check_lease().and(self.mount.check_life(life))?)
+    }
+
+    /// Stops the mount, since a kill or a lapse has taken stores to `ino`. Whoever has it open may have made or seen them.
+    pub(crate) fn stop_for_stores(&self, ino: Ino) {
+        self.mount.stop_for(ino, self.open.openers(|openers| openers.has_outsider(ino)));
     }
 
     /// Enters what lapses have taken in the record of losses. A program that renames a file, and only then opens
@@ -176,6 +181,9 @@ impl Context {
             if !transaction.has_lapsed_since(staged.life)
                 && staged.fits(transaction, (ino, &attributes))?
             {
+                if !staged.is_empty() && matches!(Party::current(), Party::Outsider(_)) {
+                    file.note_shown_to_outsider();
+                }
                 let now = self.host.wall_clock_ns();
                 // git records a new file's times just before it closes it, and takes later ones for an edit. But `make`
                 // needs them to be later than any other mount's look at the empty file. So those looks wait for a moment.

@@ -470,6 +470,11 @@ impl Handles {
         let turn = if has_failed { Some(open.file.turn.lock().await) } else { None };
         let is_unsaved = has_failed && open.has_staged();
         if is_unsaved && !self.commits.has_other_owner(&open) {
+            // Nobody has given these writes up, and no lapse has counted them.
+            let is_news = matches!(committed, Err(Io(cause)) if !matches!(cause, Cause::LostWrites | Cause::Lapsed));
+            if is_news && outlasts_outage {
+                self.context.mount.stop_for(open.file.ino, open.file.is_told());
+            }
             self.commits.lose(&open.file);
         }
         if is_unsaved {

@@ -168,6 +168,10 @@ impl Filesystem {
         }
         let (open, references) = (OpenFiles::new(estate.clone()), Default::default());
         let context = Arc::new(Context { host, options, mount, open, references });
+        let weak = Arc::downgrade(&context);
+        context.mount.find_staged_with(Box::new(move || {
+            weak.upgrade().map(|context| context.open.take_audiences()).unwrap_or_default()
+        }));
         let quotas = Quotas::new(context.clone());
         let spiller = Arc::new(Spiller::new(context.clone(), store));
         let held = Arc::new(held_locks::Held::new(estate));

@@ -1,5 +1,6 @@
 //! Open files and their handles.
 
+mod audience;
 pub(crate) mod kept;
 mod reporting;
 mod succession;
@@ -14,6 +15,7 @@ use tarn_estate::{Entry, Estate, Section};
 use tarn_format::{Attributes, Ino, Kind, Time};
 use tarn_host::Moment;
 
+use self::audience::Audience;
 pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
 use crate::account::Account;
@@ -60,6 +62,7 @@ pub(crate) struct OpenFile {
     estate: Estate,
     /// Its entries for the handles that have staged anything in this round.
     unsaved: Mutex<BTreeMap<Handle, Entry>>,
+    audience: Mutex<Audience>,
     /// Whether this mount has appended to it, as to a log.
     pub(crate) is_log: AtomicBool,
     /// Whether an earlier daemon has written to it, and this one has yet to look for the mappers that may show the old bytes.
@@ -189,6 +192,7 @@ impl OpenFile {
     pub(crate) fn end_round(&self) {
         self.round.fetch_add(1, Ordering::Relaxed);
         self.unsaved.lock().clear();
+        *self.audience.lock() = Audience::Nobody;
     }
 
     pub(crate) fn note_write_back(&self) {
@@ -345,6 +349,7 @@ impl OpenFiles {
                 is_removed: AtomicBool::new(false),
                 estate: self.estate.clone(),
                 unsaved: Mutex::default(),
+                audience: Mutex::default(),
                 is_log: AtomicBool::new(false),
                 has_inherited_writes: AtomicBool::new(false),
             })
@@ -376,6 +381,9 @@ impl OpenFiles {
             slot,
         });
         tables.openers.add(handle, (ino, open.is_directory), opener);
+        if !opener.is_member() {
+            open.file.note_shown_to_outsider();
+        }
         self.note_sharing(&tables.openers);
         tables.handles.insert(handle, open.clone());
         open

@@ -47,6 +47,16 @@ impl Rejoining {
         self.context.mount.begin_call()
     }
 
+    /// Whether this mount has outlived lost writes, and must refuse every change, lock and fsync until it rejoins.
+    pub fn is_stopped(&self) -> bool {
+        self.context.mount.is_stopped()
+    }
+
+    /// Whether nobody may read `ino` until then, since it has lost writes, or a lapse has taken their commit.
+    pub fn is_hiding(&self, ino: Ino) -> bool {
+        self.context.mount.is_hiding(ino)
+    }
+
     /// Whether this mount has ever rejoined.
     pub fn has_rejoined(&self) -> bool {
         self.context.mount.has_revived()

@@ -89,8 +89,8 @@ impl Succession {
         let unread = |_| MountError::Stuck("the locks that programs hold cannot be read".into());
         self.locks.inherit(left.lockers).await.map_err(unread)?;
         // Which keys were withheld from a run's outsiders is not recorded, so none may be left. A failure ends the runs.
-        if let Some(spell) = mount.spell().ok().filter(|_| self.batches.has_run()) {
-            let _ = mount.barrier(spell).await;
+        if self.batches.has_run() {
+            let _ = mount.store_all().await;
         }
         Ok(())
     }
@@ -115,6 +115,9 @@ impl Succession {
     /// Has `handle` fail in the same way, since its mapping's stores have been lost.
     pub fn fail(&self, handle: Handle) {
         if let Ok(open) = self.context.open.handle(handle) {
+            if self.context.mount.check_life(open.life()).is_ok() {
+                self.context.stop_for_stores(open.file.ino);
+            }
             open.losses.lock().fail_for_good();
             self.context.open.note_loss(open.file.ino, Loss::Discarded);
         }

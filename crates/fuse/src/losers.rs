@@ -1,9 +1,8 @@
 //! Keeps programs from taking a file's saved state for what has been written, after a kill, a lapse or a conflict has lost that.
 //!
 //! On a disk, whatever loses unsynced writes also ends every program. Here they go on, and any of them may have been told of
-//! the writes. So the file cannot be read while a descriptor that has lost writes is open, nor afterwards by a program that was
-//! running by then. That lasts until an fsync or the writer's own `close` has failed, or the file is written afresh.
-//! Later programs see the file as after a crash, but not through the kernel's pages while an earlier one could share those.
+//! the writes. So nobody can read the file while its mount has stopped for it, or while a descriptor that has lost writes is
+//! open and has not heard of that.
 
 mod movers;
 
@@ -51,28 +50,28 @@ impl Losers {
         target: (Ino, Handle, Way),
         look: impl FnOnce() -> F,
     ) -> Result<T> {
-        self.admit(caller, target).await?;
+        self.admit(caller, target)?;
         let mut look = pin!(look());
         match poll_immediate(look.as_mut()).await {
             Some(seen) if !self.cache.filesystem.handles.has_discarded(target.1) => seen,
             // The look itself may have found a conflict.
-            Some(seen) => self.admit(caller, target).await.and(seen),
+            Some(seen) => self.admit(caller, target).and(seen),
             // A lapse may come while it waits.
             None => {
                 let seen = look.await;
-                self.admit(caller, target).await.and(seen)
+                self.admit(caller, target).and(seen)
             }
         }
     }
 
     /// Fails if `caller` must not be shown that.
-    pub(crate) async fn admit(
+    pub(crate) fn admit(
         &self,
         caller: Caller,
         (ino, handle, way): (Ino, Handle, Way),
     ) -> Result<()> {
         let is_barred = !caller.is_own() && self.cache.filesystem.handles.has_lost_for_good(handle)
-            || self.bars(caller, ino, way).await;
+            || self.bars(caller, ino, way);
         if is_barred { Err(Io(Cause::LostWrites)) } else { Ok(()) }
     }
 
@@ -93,7 +92,7 @@ impl Losers {
             true => self.movers.admit_writer(ino),
             // `sync FILE` opens with this flag, and must pass to end the loss.
             false if flags & libc::O_NONBLOCK != 0 => Ok(()),
-            false if lacks_writes && self.bars(caller, ino, Way::Call).await => {
+            false if lacks_writes && self.bars(caller, ino, Way::Call) => {
                 Err(Io(Cause::LostWrites))
             }
             false => Ok(()),
@@ -105,7 +104,7 @@ impl Losers {
     /// A `stat` by name must not fail: programs take that to mean that the file is missing, and start it afresh. So it shows
     /// the file as they left it, like one on a disk that cannot be read.
     pub(crate) async fn screen(&self, caller: Caller, mut stat: Stat) -> Result<Stat> {
-        if !self.bars(caller, stat.ino, Way::Call).await {
+        if !self.bars(caller, stat.ino, Way::Call) {
             return Ok(stat);
         }
         if Box::pin(caller.thread.waiting_call()).await.is_some_and(|call| call.is_fstat()) {
@@ -121,29 +120,13 @@ impl Losers {
     }
 
     /// Whether `ino` lacks writes that `caller` may be relying on.
-    async fn bars(&self, caller: Caller, ino: Ino, way: Way) -> bool {
-        let filesystem = &self.cache.filesystem;
-        if caller.is_own() || !filesystem.handles.lacks_writes(ino) {
-            return false;
-        }
-        let mut unheard = self.lost.unheard(ino);
+    fn bars(&self, caller: Caller, ino: Ino, way: Way) -> bool {
+        let Filesystem { handles, rejoining, .. } = &*self.cache.filesystem;
         // After a conflict a writer can go on, once an fsync has told it. A fault that failed would kill it first.
-        unheard.retain(|handle| way == Way::Call || filesystem.handles.has_lost_for_good(*handle));
-        if !unheard.is_empty() {
-            return true;
-        }
-        // The kernel would show a later program's pages to an earlier one too, without asking.
-        if way == Way::Pages && self.lost.has_earlier_reader(ino) {
-            tracing::warn!(
-                "inode {ino} has lost writes, and cannot be mapped while it is still open from before: \
-                 restart its programs, or accept it as it is with `sync FILE`"
-            );
-            return true;
-        }
-        let Some(closed) = self.lost.closes.last_unheard(ino) else { return false };
-        let thread = caller.thread;
-        let started = Box::pin(self.cache.looks().at(thread, move || thread.program_started()));
-        started.await.is_none_or(|started| started <= closed)
+        let is_barring = |handle| way == Way::Call || handles.has_lost_for_good(handle);
+        !caller.is_own()
+            && handles.lacks_writes(ino)
+            && (rejoining.is_hiding(ino) || self.lost.unheard(ino).into_iter().any(is_barring))
     }
 
     /// Call it before `closer` is told that its close has failed.
@@ -167,7 +150,7 @@ impl Losers {
             // It has gone on since any earlier failure, which Python's `mmap` for one ignores.
             self.lost.closes.note_heard(file.ino, handle, false);
         }
-        let closed = self.lost.closes.note_unheard(file.ino, handle);
+        self.lost.closes.note_unheard(file.ino, handle);
         if has_lost && file.has_write_failed.load(Relaxed) {
             self.note_failed_write(file.ino, handle);
         }
@@ -176,7 +159,6 @@ impl Losers {
         if is_writer && (has_lost || is_refused) {
             self.end_runs_unless_told(file.ino, handle);
         }
-        closed.outlast().await;
     }
 
     /// Notes that an fsync through `handle` has failed.

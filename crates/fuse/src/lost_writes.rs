@@ -37,20 +37,14 @@ impl LostWrites {
         handles
     }
 
-    /// Whether a descriptor that can read is still open from before the last close of `ino` that has failed unheard.
-    pub(crate) fn has_earlier_reader(&self, ino: Ino) -> bool {
-        let Some(newest) = self.closes.newest_at_last_unheard(ino) else { return false };
-        let reads = |handle| self.files.get(handle).is_ok_and(|file| file.access.reads);
-        self.filesystem.handles.on(ino).into_iter().any(|it| it <= newest && reads(it))
-    }
-
     /// What the kernel is to be told of a file. While nobody may read that, it keeps the size of its lost writes, since
     /// `sendfile` and its like would end at a smaller one without asking.
     pub(crate) fn for_kernel(&self, mut stat: Stat) -> Stat {
         let (handles, ino) = (&self.filesystem.handles, stat.ino);
         if let Some(size) = self.sizes.of(ino).filter(|it| *it > stat.attributes.size)
             && handles.lacks_writes(ino)
-            && self.unheard(ino).into_iter().any(|it| handles.has_lost_for_good(it))
+            && (self.filesystem.rejoining.is_hiding(ino)
+                || self.unheard(ino).into_iter().any(|it| handles.has_lost_for_good(it)))
         {
             stat.attributes.size = size;
             stat.attributes.allocated = stat.attributes.allocated.max(size);

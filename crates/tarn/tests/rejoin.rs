@@ -30,6 +30,10 @@ fn open_to_write(mount: &Mount<'_>, name: &str) -> io::Result<File> {
     File::options().read(true).write(true).open(mount.join(name))
 }
 
+fn rejoin(testbed: &Testbed, mount: &Mount<'_>) -> String {
+    succeed(testbed.tarn().arg("rejoin").arg(mount.path()))
+}
+
 fn close(file: File) -> io::Result<()> {
     // SAFETY: the descriptor is ours, and is not used again.
     if unsafe { libc::close(file.into_raw_fd()) } == 0 {
@@ -80,6 +84,8 @@ fn a_descriptor_that_has_read_what_a_lapse_takes_back_reads_no_more() {
     });
     assert_eio(read(&early));
     assert_eio(close(writer.try_clone().unwrap()));
+    assert_eio(read(&early));
+    rejoin(&testbed, &zombie);
     assert_eio(read(&late));
     assert_eq!(read(&early).unwrap(), 5);
 }
@@ -95,8 +101,10 @@ fn without_the_flag_a_lapse_is_for_good() {
     assert_eq!(zombie.run("cat file 2>/dev/null || echo refused"), "refused");
     assert_eio(fs::read(zombie.join("file")));
     drop(old);
-    assert!(zombie.run("cat file").as_bytes() == [b's'; 4096], "the lost write shows");
+    assert_eq!(zombie.run("cat file 2>/dev/null || echo refused"), "refused");
     assert_eio(fs::write(zombie.join("new"), "new"));
+    rejoin(&testbed, &zombie);
+    assert!(zombie.run("cat file").as_bytes() == [b's'; 4096], "the lost write shows");
 }
 
 #[test]
@@ -104,7 +112,7 @@ fn the_command_ends_one_lapse_and_only_for_root_or_the_owner() {
     let _alone = alone();
     let testbed = Testbed::with_volume(TARN);
     let (steward, zombie) = (testbed.mount(), testbed.mount());
-    let rejoin = || succeed(testbed.tarn().arg("rejoin").arg(zombie.path()));
+    let rejoin = || rejoin(&testbed, &zombie);
     let shows_lapse = || succeed(testbed.tarn().args(["status", VOLUME])).contains("LAPSED");
     // The binary may be where no other user can run it.
     let copy = testbed.scratch().join("tarn");
@@ -151,6 +159,7 @@ fn the_page_cache_keeps_no_lost_write() {
 
     assert_eio(held.read_at(&mut [0; 4096], 0));
     assert_eio(close(closed));
+    rejoin(&testbed, &zombie);
     // Long enough for the file to be released, and to count as quiet again.
     thread::sleep(Duration::from_millis(1500));
     assert!(fs::read(zombie.join("closed")).unwrap() == saved, "the lost write shows later");
@@ -170,6 +179,8 @@ fn new_descriptors_work_and_old_ones_only_if_they_have_lost_nothing() {
         let [reader, directory] = ["dirty", "."].map(|name| File::open(zombie.join(name)).unwrap());
         lapse(&testbed, &steward, &zombie, || dirty.write_all_at(&[b'l'; 4096], 0));
 
+        assert_eio(fs::write(zombie.join(round), round));
+        assert!(rejoin(&testbed, &zombie).contains("\"dirty\""));
         fs::write(zombie.join(round), round).unwrap();
         assert_eq!(fs::read_to_string(steward.join(round)).unwrap(), round);
         assert_eq!(zombie.run("cat dirty 2>/dev/null || echo refused"), "refused");
@@ -276,7 +287,7 @@ fn a_lost_rename_needs_the_command_and_no_fsync_vouches_for_it() {
     });
     assert_eq!(fs::create_dir(zombie.join("unasked")).is_ok(), is_stored);
     assert_eq!(testbed.vitals(&zombie)["lapse"].to_string().contains("tarn rejoin"), !is_stored);
-    let said = succeed(testbed.tarn().arg("rejoin").arg(zombie.path()));
+    let said = rejoin(&testbed, &zombie);
     assert_eq!(said.contains("\"draft\"") && said.contains("\"final\""), !is_stored, "{said}");
     assert_eq!(File::open(zombie.path()).unwrap().sync_all().is_ok(), is_stored);
     assert_eq!(newcomer.join("final").exists(), is_stored);

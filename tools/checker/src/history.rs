@@ -116,6 +116,8 @@ pub(crate) enum FaultKind {
     /// The daemon was killed, and another took over its mount. That excuses only the errors of the calls and the open files
     /// that it caught, and the loss of their unsaved writes.
     Replacement,
+    /// Such a kill lost writes, and its mount refused changes until this ended. That excuses those errors, and no loss.
+    Stop,
     /// The daemon was stopped for a while.
     Pause,
     /// The nodes lost the network, wholly or in part.
@@ -155,6 +157,11 @@ pub(crate) struct Fault {
 impl Fault {
     /// The label of a `tarn rejoin`, after which a mount goes on although it may have lost its last changes.
     pub(crate) const REJOIN: &str = "`tarn rejoin`";
+    /// That of a stop which `tarn rejoin` has ended, no sooner than [`Self::STOP_TRIAL`] after it was in force.
+    pub(crate) const STOP: &str = "stop until `tarn rejoin`";
+    pub(crate) const STOP_TRIAL: Time = SECOND / 2;
+    /// That of one that has ended by itself.
+    pub(crate) const BRIEF_STOP: &str = "stop until the runs had ended";
     /// That of the end of a mount that has died or stays lapsed, and is then mounted again.
     pub(crate) const REMOUNT: &str = "kill of a mount that had failed for good";
     /// That of the kill that ends every history.
@@ -165,12 +172,13 @@ impl Fault {
 
     /// Whether it is what an operator had to do about an earlier fault.
     pub(crate) fn is_operators(&self) -> bool {
-        [Self::REJOIN, Self::REMOUNT].contains(&&*self.label)
+        [Self::REJOIN, Self::STOP, Self::REMOUNT].contains(&&*self.label)
     }
 
     /// Whether the nemesis has chosen it.
     pub(crate) fn is_injected(&self) -> bool {
-        !self.is_operators() && ![Self::FINAL_KILL, Self::INFERRED_KILL].contains(&&*self.label)
+        !self.is_operators()
+            && ![Self::BRIEF_STOP, Self::FINAL_KILL, Self::INFERRED_KILL].contains(&&*self.label)
     }
 
     /// Whether it takes a mount, a link or the store away from the load.

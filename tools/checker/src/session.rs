@@ -1,12 +1,12 @@
 //! One mount of one node: its daemon, its log and its history file.
 
+mod operator;
 mod replacement;
 mod runs;
 mod series;
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -122,9 +122,7 @@ pub(crate) struct Session<'a> {
     daemon: Child,
     heir: Option<u32>,
     recorder: Recorder,
-    /// The part of the daemon's log that has yet to be read.
-    log: BufReader<File>,
-    needs_rejoin: bool,
+    log: operator::Log,
 }
 
 impl<'a> Session<'a> {
@@ -163,25 +161,8 @@ impl<'a> Session<'a> {
             daemon,
             heir: None,
             recorder,
-            log: BufReader::new(File::open(machine.evidence_file(number, "log"))?),
-            needs_rejoin: false,
+            log: operator::Log::new(File::open(machine.evidence_file(number, "log"))?),
         }))
-    }
-
-    /// Does the operator's part for a mount with `--rejoin` that says that it cannot rejoin by itself.
-    pub(crate) fn rejoin_if_needed(&mut self) {
-        if !self.machine.mode().rejoin {
-            return;
-        }
-        let mut lines = (&mut self.log).lines().map_while(Result::ok);
-        self.needs_rejoin |= lines.any(|line| line.contains("needs `tarn rejoin`"));
-        if self.needs_rejoin {
-            let fault = self.kill_fault(Fault::REJOIN, now());
-            let mut command = Command::new(&self.machine.volume.tarn);
-            command.arg("rejoin").arg(self.machine.mount_point());
-            self.needs_rejoin = process::run(&mut command, PATIENCE).is_err();
-            self.recorder.fault(Fault { kind: FaultKind::Nuisance, ended: now(), ..fault });
-        }
     }
 
     /// Starts this program's `verb` on the mount.

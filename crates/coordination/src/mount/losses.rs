@@ -181,6 +181,9 @@ impl Shared {
         tracing::error!(
             "this mount has lapsed, and refuses writes until it rejoins or is mounted again: {reason}"
         );
+        for (ino, is_told) in self.in_use.find_staged.get().into_iter().flat_map(|find| find()) {
+            state.stop_for(ino, is_told);
+        }
         self.start_afresh(state);
     }
 

@@ -6,6 +6,7 @@
 //! Unasked, a mount revives only when no program can be building on what it has lost. So a change that had returned
 //! keeps it lapsed until `tarn rejoin`, and a lock until its holder gives it up (journal/rejoining-only-without-loss.md).
 //! But a change that only runs have heard of does so just until those have ended (journal/runs-and-lapses.md).
+//! Lost writes count as such changes, and their [stop](super::stop) ends with the lapse.
 
 use std::collections::BTreeSet;
 
@@ -40,7 +41,7 @@ impl Mount {
     /// Lets the present lapse end, whatever it has lost. Returns false if there is none.
     pub fn allow_one_revival(&self) -> bool {
         self.shared.with_state(|state| {
-            state.is_revival_asked = state.lapse.is_some();
+            state.is_revival_asked = state.is_refusing();
             state.is_revival_asked
         })
     }
@@ -54,9 +55,9 @@ impl Mount {
             let is_hopeless =
                 !matches!(state.hindrance(&shared.in_use), None | Some(Hindrance::Doubt))
                     || has_call && shared.in_use.has_misled_calls();
-            match state.lapse {
-                None => Some(Ok(())),
-                Some(_) => is_hopeless.then_some(Err(Unavailable::Lapsed)),
+            match state.is_refusing() {
+                false => Some(Ok(())),
+                true => is_hopeless.then_some(Err(Unavailable::Lapsed)),
             }
         };
         shared.wait(outcome).await?
@@ -65,7 +66,7 @@ impl Mount {
     /// Waits until this mount is not lapsed, or will stay so until it is asked. It may be dropped.
     pub async fn outlast_brief_lapse(&self) {
         let (shared, _waiting) = (&self.shared, self.shared.waiting());
-        let is_over = |state: &mut State| state.lapse.is_none() || state.is_lapsed_until_asked();
+        let is_over = |state: &mut State| !state.is_refusing() || state.is_lapsed_until_asked();
         shared.until(|state| is_over(state).then_some(())).await
     }
 
@@ -148,6 +149,7 @@ impl State {
         if is_allowed {
             let is_as_after_a_crash = !self.lost_changes.is_empty() && !self.is_revival_asked;
             (self.lapse, self.is_revival_asked, self.is_expelled) = (None, false, false);
+            self.end_stop();
             tracing::warn!("this mount writes again, but not to open files that have lost changes");
             let mut lost = std::mem::take(&mut self.lost);
             lost.retain(|_, loss| *loss > Loss::Lock);
@@ -179,11 +181,18 @@ impl State {
         }
     }
 
+    /// Whether it has lapsed or stopped.
+    pub(super) fn is_refusing(&self) -> bool {
+        self.lapse.is_some() || self.stop.is_some()
+    }
+
     /// Whether changes are lost after which this mount does not revive by itself.
     pub(super) fn needs_asking(&self) -> bool {
-        !self.lost_changes.is_empty()
-            && self.doubt.is_none()
-            && (self.is_loss_told || !self.may_revive_unasked())
+        self.stop.as_ref().is_some_and(|stop| stop.is_told)
+            || self.lapse.is_some()
+                && !self.lost_changes.is_empty()
+                && self.doubt.is_none()
+                && (self.is_loss_told || !self.may_revive_unasked())
     }
 
     fn may_revive_unasked(&self) -> bool {
@@ -191,10 +200,12 @@ impl State {
     }
 
     fn is_lapsed_until_asked(&self) -> bool {
-        !self.is_revival_asked && (self.needs_asking() || !self.may_revive_unasked())
+        !self.is_revival_asked
+            && (self.needs_asking() || self.lapse.is_some() && !self.may_revive_unasked())
     }
 
     pub(super) fn revive_if_served(&mut self, in_use: &Registry) {
+        self.go_on_if_allowed(in_use);
         if self.has_read_lease() {
             self.revive_if_allowed(in_use);
         }
@@ -212,7 +223,8 @@ impl State {
         } else if self.doubt.is_some() {
             Some(Hindrance::Doubt)
         } else {
-            (!self.lost_changes.is_empty() && in_use.has_runs()).then_some(Hindrance::FailedRun)
+            let has_lost = !self.lost_changes.is_empty() || self.stop.is_some();
+            (has_lost && in_use.has_runs()).then_some(Hindrance::FailedRun)
         }
     }
 

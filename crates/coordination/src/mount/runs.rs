@@ -12,11 +12,11 @@ use super::state::State;
 use crate::Unavailable;
 
 impl Mount {
-    /// The present spell. It fails if this mount has lapsed.
+    /// The present spell. It fails if this mount has lapsed or stopped.
     pub fn spell(&self) -> Result<Spell, Unavailable> {
-        self.shared.with_state(|state| match state.lapse {
-            None => Ok(Spell(*state.spells.borrow())),
-            Some(_) => Err(Unavailable::Lapsed),
+        self.shared.with_state(|state| match state.is_refusing() {
+            false => Ok(Spell(*state.spells.borrow())),
+            true => Err(Unavailable::Lapsed),
         })
     }
 
@@ -35,6 +35,12 @@ impl Mount {
     /// locks. It fails if `spell` is over. It may be dropped.
     pub async fn barrier(&self, spell: Spell) -> Result<(), Unavailable> {
         self.shared.barrier(spell).await
+    }
+
+    /// The same in the present spell, even if this mount has stopped.
+    pub async fn store_all(&self) -> Result<(), Unavailable> {
+        self.check_lease()?;
+        self.shared.store_all().await
     }
 
     /// Whether the caller is a member of a run. If so it need not wait for the store, since whoever could

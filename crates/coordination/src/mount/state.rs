@@ -22,6 +22,7 @@ use super::listeners::{Alert, Batches, FeedPosition, Interest, Tap};
 use super::liveness::Liveness;
 use super::outbox::Loss;
 use super::session::Session;
+use super::stop::Stop;
 use super::view::View;
 use super::writer::{Life, Writer};
 use crate::MountError;
@@ -107,6 +108,9 @@ pub(super) struct State {
     pub(super) lost_commits: Vec<(Ino, u64)>,
     /// Set until a steward has had the chance to say that those changes have survived.
     pub(super) doubt: Option<Doubt>,
+    pub(super) stop: Option<Stop>,
+    /// How many stops have come and gone without a lapse.
+    pub(super) stops_ended: u64,
     pub(super) revives_unasked: bool,
     /// Whether a control plane has said that this mount is gone, so that its lapse ends only if that is asked for.
     pub(super) is_expelled: bool,
@@ -214,6 +218,8 @@ impl State {
             lost: BTreeMap::new(),
             lost_changes: BTreeSet::new(),
             is_loss_told: false,
+            stop: None,
+            stops_ended: 0,
             lost_commits: Vec::new(),
             doubt: None,
             revives_unasked: false,

@@ -19,6 +19,7 @@ use super::outbox::{Loss, Outbox};
 use super::own_lane::{Contents, OwnLane};
 use super::shared::{Mount, Shared};
 use super::state::{EarlierLoss, State};
+use super::stop::Stop;
 use super::writer::{Life, Writer};
 use crate::MountError;
 use crate::head::{self, Precedence};
@@ -54,6 +55,8 @@ struct Standing {
     #[n(12)] is_loss_told: Option<bool>,
     #[n(13)] is_expelled: Option<bool>,
     #[n(14)] first_writer: Option<WriterId>,
+    #[n(15)] stop: Option<Stop>,
+    #[n(16)] stops_ended: Option<u64>,
     #[n(30)] term: Option<Term>,
     #[n(55)] lost_commits: Option<Vec<(Ino, u64)>>,
 }
@@ -176,6 +179,7 @@ impl Shared {
             return Ok(());
         };
         let (spells, revivals, lost_changes, is_loss_told, is_expelled, lost_commits);
+        let stops_ended;
         Standing {
             generation: state.generation,
             lapse: state.lapse,
@@ -193,7 +197,10 @@ impl Shared {
             is_expelled,
             first_writer: state.first_writer,
             lost_commits,
+            stop: state.stop,
+            stops_ended,
         } = standing;
+        state.stops_ended = stops_ended.unwrap_or_default();
         state.lost_commits = lost_commits.unwrap_or_default();
         state.is_loss_told = is_loss_told.unwrap_or(true);
         state.is_expelled = is_expelled.unwrap_or_default();
@@ -301,6 +308,8 @@ impl State {
             is_loss_told: Some(self.is_loss_told),
             is_expelled: Some(self.is_expelled),
             first_writer: self.first_writer,
+            stop: self.stop.clone(),
+            stops_ended: Some(self.stops_ended),
             lost_commits: Some(self.lost_commits.clone()),
             lost_changes: Some(
                 self.lost_changes.iter().map(|key| key.as_bytes().to_vec().into()).collect(),

@@ -55,8 +55,9 @@ impl Mount {
             lapse: left_behind
                 .map(|why| why.to_string())
                 .or_else(|| state.lasting_lapse(&self.shared.in_use))
-                .or_else(|| state.lapse.clone()),
-            revivals: state.life.0,
+                .or_else(|| state.lapse.clone())
+                .or_else(|| state.describe_stop()),
+            revivals: state.life.0 + state.stops_ended,
             undurable_bytes: state.writer.as_ref().map_or(0, |it| it.outbox.bytes() as u64),
             lease_requests: state.requests_made,
             lease_recalls: state.recalls_received,

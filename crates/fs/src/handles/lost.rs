@@ -11,6 +11,9 @@ impl Handles {
     /// Whether `ino` lacks writes that were accepted, no fsync has said so, and it is not being written afresh.
     pub fn lacks_writes(&self, ino: Ino) -> bool {
         let (context, file) = (&self.context, self.context.open.file(ino));
+        if context.mount.is_stopped_for(ino) {
+            return true;
+        }
         let staged = file.and_then(|file| {
             let staged = file.staged.lock();
             (!staged.is_empty()).then_some((staged.life, staged.is_fresh_start))

@@ -130,6 +130,8 @@ impl OpenFiles {
                 turn: _,
                 round: _,
                 written_back: _,
+                // Without it, their loss needs an operator.
+                audience: _,
                 // A rewrite is given time to end first, and the token that others wait for ends with its daemon.
                 rewriter: _,
                 // The quota sees to these.
@@ -218,7 +220,15 @@ impl OpenFiles {
                 None => self.estate.remove(Section::LostPages, id),
             }
         }
+        let of_members = self.estate.take::<()>(Section::MembersWrites)?;
         for Id(ino, handle) in unsaved.keys() {
+            // Writes that a lapse had lost already have had their stop.
+            let life = self.file(Ino(*ino)).map_or(mount.life(), |file| file.life());
+            if life == mount.life()
+                && !(mount.check_lease().is_err() && mount.is_stopped_for(Ino(*ino)))
+            {
+                mount.stop_for(Ino(*ino), !of_members.contains_key(&Id::from(*ino)));
+            }
             tracing::error!("inode {ino} has lost writes with the last daemon");
             self.losses.note(Ino(*ino));
             for open in self.handles_of(Ino(*ino)) {
@@ -233,6 +243,7 @@ impl OpenFiles {
         }
         self.losses.record(&self.estate);
         unsaved.into_keys().for_each(|id| self.estate.remove(Section::Unsaved, id));
+        of_members.into_keys().for_each(|id| self.estate.remove(Section::MembersWrites, id));
         Ok(())
     }
 }

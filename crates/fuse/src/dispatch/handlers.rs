@@ -1,5 +1,7 @@
 //! Each of the kernel's requests, and which part of the adapter answers it.
 
+use std::future::ready;
+
 use fuse_abi::linux::*;
 use futures::TryFutureExt;
 use tarn_format::Ino;
@@ -204,7 +206,8 @@ impl<'a> Exchange<'a> {
                 let copy = move || {
                     adapter.writes.copy(caller, source, target, len.try_into().unwrap_or(u32::MAX))
                 };
-                let admit = move || adapter.losers.admit(caller, (file, source.0, Way::Call));
+                let admit =
+                    move || ready(adapter.losers.admit(caller, (file, source.0, Way::Call)));
                 self.answer_for_write(|| {
                     admit().and_then(move |()| copy()).map_ok(Reply::of_written)
                 })

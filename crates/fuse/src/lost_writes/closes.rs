@@ -1,4 +1,4 @@
-//! When a handle whose writes were not saved was let go of, and whether anybody has heard of that.
+//! The handles whose writes were not saved, and whether anybody has heard of that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use tarn_estate::{Estate, Id, Section, Unreadable};
 use tarn_format::Ino;
 use tarn_fs::{Filesystem, Handle};
-use tarn_linux::threads::Tick;
 use tokio::time::sleep;
 
 /// How often kept writes are looked at, to see whether they have been committed.
@@ -28,9 +27,9 @@ pub(crate) struct FailedCloses {
 #[derive(Clone, Copy, Encode, Decode)]
 #[rustfmt::skip]
 enum Closes {
-    /// The last has failed at this time, and has told nobody, as at an exit. Its writes are lost, or may yet be.
-    /// The number is that of the newest handle on its file then.
-    #[n(0)] Unheard(#[n(0)] Tick, #[n(1)] Option<u64>),
+    /// The last has failed, and has told nobody, as at an exit. Its writes are lost, or may yet be.
+    /// The number is 0, and only an heir of release 0.2.0 needs it.
+    #[n(0)] Unheard(#[n(0)] u64),
     /// It has lost writes, and their program has been told.
     #[n(1)] Heard,
 }
@@ -45,19 +44,14 @@ impl FailedCloses {
         self.update(Id(ino.0, handle.0), |_| has_lost.then_some(Closes::Heard));
     }
 
-    /// Notes a failed close that has told it nothing, and returns its time.
-    pub(crate) fn note_unheard(self: &Arc<Self>, ino: Ino, handle: Handle) -> Tick {
-        let now = Tick::now();
-        let newest = self.filesystem.handles.on(ino).into_iter().map(|it| it.0).max();
-        self.update(Id(ino.0, handle.0), |closes| match closes {
-            Some(Closes::Heard) => closes,
-            Some(Closes::Unheard(..)) => Some(Closes::Unheard(now, newest)),
-            None => {
+    /// Notes a failed close that has told it nothing.
+    pub(crate) fn note_unheard(self: &Arc<Self>, ino: Ino, handle: Handle) {
+        self.update(Id(ino.0, handle.0), |closes| {
+            closes.or_else(|| {
                 tokio::spawn(self.clone().forget_once_saved(ino, handle));
-                Some(Closes::Unheard(now, newest))
-            }
+                Some(Closes::Unheard(0))
+            })
         });
-        now
     }
 
     async fn forget_once_saved(self: Arc<Self>, ino: Ino, handle: Handle) {
@@ -115,24 +109,6 @@ impl FailedCloses {
     /// Whether any call through `handle` has told its program of its loss.
     pub(crate) fn has_told(&self, ino: Ino, handle: Handle) -> bool {
         self.was_heard(ino, handle) || self.excused.lock().contains(&Id(ino.0, handle.0))
-    }
-
-    /// The time of the last close of `ino` that has failed unheard.
-    pub(crate) fn last_unheard(&self, ino: Ino) -> Option<Tick> {
-        let time = |(_, closes): (&Id, &Closes)| match closes {
-            Closes::Unheard(time, _) => Some(*time),
-            Closes::Heard => None,
-        };
-        self.table.lock().range(ids_of(ino)).filter_map(time).max()
-    }
-
-    /// The newest handle that `ino` had at that close.
-    pub(crate) fn newest_at_last_unheard(&self, ino: Ino) -> Option<Handle> {
-        let newest = |(_, closes): (&Id, &Closes)| match closes {
-            Closes::Unheard(_, newest) => newest.map(Handle),
-            Closes::Heard => None,
-        };
-        self.table.lock().range(ids_of(ino)).filter_map(newest).max()
     }
 
     /// The files that lack writes, though no call has told anybody so.

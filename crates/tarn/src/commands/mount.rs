@@ -124,7 +124,7 @@ pub(crate) struct Args {
     // Gains a mount that outlasts its daemon, in containers too. It is off because killing the daemon is how scripts end
     // a mount and free its locks, and because the daemon must then record its state as it goes. Turn it on wherever the
     // programs cannot simply be restarted. See `journal/replacing-a-daemon.md`.
-    /// If the daemon is killed, start another under the same mount; only files with unsaved writes then fail
+    /// If the daemon is killed, start another under the same mount; lost writes from outside a run then need `tarn rejoin`
     #[arg(long)]
     restart: bool,
     // Gains containers with users of their own, as in pods with `hostUsers: false`. It is off because the kernel then leaves the

@@ -13,8 +13,9 @@ use crate::output::Format;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-What the lapse has lost stays lost, and this lists the paths whose changes that may be. First stop the
-programs that made those changes, since they would go on as if nothing were lost. A descriptor works again
+A mount that has stopped for lost writes counts as lapsed.
+What the lapse has lost stays lost, and this lists the paths whose changes that may be. First end the
+programs that made or saw those changes, since they would go on as if nothing were lost. A descriptor works again
 if its file has lost neither a change nor a lock, and a program that has lost a lock can change nothing
 until it gives that up. A mount that has not lapsed is left as it is. Only root or the mount's owner may
 do this.

@@ -8,7 +8,7 @@ use tarn_testbed::{Signal, Testbed};
 use crate::{Change, Program, TARN, in_both_roles};
 
 #[test]
-fn a_descriptor_that_has_lost_writes_fails_for_good_and_the_others_notice_nothing() {
+fn a_descriptor_that_has_lost_writes_fails_for_good_and_the_others_work_after_a_rejoin() {
     in_both_roles(Change::Kill, |testbed, here, there| {
         here.run("echo saved >target");
         let mut program = Program::start(
@@ -18,6 +18,8 @@ fn a_descriptor_that_has_lost_writes_fails_for_good_and_the_others_notice_nothin
             lost, saved = new('draft'), new('other')
             os.write(lost, b'unsaved'); os.write(saved, b'one '); os.fsync(saved)
             pause()
+            fails(os.rename, 'draft', 'target'); fails(os.write, saved, b'early'); fails(os.fsync, saved)
+            pause()
             fails(os.rename, 'draft', 'target')
             for _ in range(2):
                 fails(os.write, lost, b'more'); fails(os.pread, lost, 10, 0); fails(os.fsync, lost)
@@ -25,6 +27,8 @@ fn a_descriptor_that_has_lost_writes_fails_for_good_and_the_others_notice_nothin
             os.write(saved, b'two'); os.close(saved)",
         );
         Change::Kill.strike(here);
+        program.go_on();
+        here.run(&format!("{TARN} rejoin ."));
         program.go_on();
         assert_eq!(there.run("cat draft target other"), "saved\none two");
         here.run("echo anew >draft");
@@ -98,6 +102,7 @@ fn a_database_whose_log_has_lost_writes_is_recovered_before_anybody_uses_it() {
         os.close(index); fails(os.close, log)",
     );
     mount.kill_and_await_heir();
+    mount.run(&format!("{TARN} rejoin ."));
     let share = "flock --shared index echo shared 2>/dev/null || echo refused";
     assert_eq!(mount.run(share), "refused");
     program.go_on();

@@ -4,7 +4,7 @@ import signal
 import subprocess
 import time
 
-from lost_extensions import saved_bytes
+from lost_extensions import rejoin, saved_bytes
 
 # The worker leaves its parent, as a daemon does, and leaves the close to its exit. `cat` waits for that.
 WORKER = """
@@ -27,5 +27,6 @@ def run(rig):
     os.kill(rig.pids["a"], signal.SIGKILL)
     time.sleep(1)
     said = batch.communicate(b"\n", timeout=60)[1]
+    rejoin(rig)
     found = saved_bytes(a / "output")
     rig.expect(batch.returncode == 125 or found == b"result", f"tarn batch exited with {batch.returncode} and said {said}, and the output is {found}")

@@ -4,7 +4,7 @@ import signal
 import subprocess
 import time
 
-from lost_extensions import saved_bytes
+from lost_extensions import rejoin, saved_bytes
 
 # Like most programs whose output is a file, it leaves the close to its exit.
 PROGRAM = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'result'); print(flush=True); input()"
@@ -20,5 +20,6 @@ def run(rig):
     os.kill(rig.pids["a"], signal.SIGKILL)
     time.sleep(1)
     said = batch.communicate(b"\n", timeout=60)[1]
+    rejoin(rig)
     found = saved_bytes(a / "output")
     rig.expect(batch.returncode == 125 or found == b"result", f"tarn batch exited with {batch.returncode} and said {said}, and the output is {found}")

@@ -1,8 +1,10 @@
-"""A directory above a file with lost appends can be renamed, on the mount that lost them too. The file replaces no other until an `fsync` has reported the loss."""
+"""A directory above a file with lost appends can be renamed, and so it can on the mount that lost them, once that has rejoined. The file replaces no other until an `fsync` has reported the loss."""
 import errno
 import os
 import signal
 import time
+
+from lost_extensions import rejoin
 
 
 def fails(call, *arguments):
@@ -25,6 +27,7 @@ def run(rig):
     os.kill(rig.pids["a"], signal.SIGKILL)
     time.sleep(2)
     assert fails(os.close, file)
+    rejoin(rig)
     (a / "saved").write_text("saved")
     for name in "top/inner", "top", "top/beside":
         rig.expect(not fails(os.rename, a / name, a / "moved") and not fails(os.rename, a / "moved", a / name), f"{name} was held back")

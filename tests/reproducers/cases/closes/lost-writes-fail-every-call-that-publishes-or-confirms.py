@@ -1,12 +1,14 @@
 """A file that has lost writes replaces no other until an fsync has said so, or it is committed again. `syncfs` reports the loss as a disk's does.
 
-All of that outlasts a second kill of the daemon.
+All of that outlasts a rejoin and a second kill of the daemon.
 """
 import ctypes
 import errno
 import os
 import subprocess
 import time
+
+from lost_extensions import rejoin
 
 WRITER = """
 import os, sys
@@ -43,6 +45,7 @@ def run(rig):
 
     restart()
     writer.communicate()
+    rejoin(rig)
     (a / "rewritten").write_text("new")
     file = os.open(a / "appended", os.O_WRONLY | os.O_APPEND)
     os.write(file, b"more"), os.close(file)

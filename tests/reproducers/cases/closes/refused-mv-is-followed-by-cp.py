@@ -1,7 +1,7 @@
-"""A kill loses the write of `command > tmp`. On either mount, `mv tmp settings || cp tmp settings` then leaves the saved file, which can still be written."""
+"""A kill loses the write of `command > tmp`. On either mount, even after a rejoin, `mv tmp settings || cp tmp settings` then leaves the saved file, which can still be written."""
 import subprocess
 
-from lost_extensions import kill_daemon
+from lost_extensions import kill_daemon, rejoin
 
 GENERATOR = """python3 -uc 'import sys; print("new"); print(file=sys.stderr); input()' >tmp"""
 
@@ -14,6 +14,7 @@ def run(rig):
     job.stderr.readline()
     kill_daemon(rig)
     job.communicate(b"\n", timeout=60)
+    rejoin(rig)
     for point in a, b:
         status = subprocess.run(["bash", "-c", "mv tmp settings || cp tmp settings"], cwd=point, check=False).returncode
         found = (b / "settings").read_text()

@@ -6,6 +6,8 @@ import fcntl
 import os
 import time
 
+from lost_extensions import rejoin
+
 HEADER_BYTES = 100
 
 
@@ -26,6 +28,7 @@ def run(rig):
         rig.resume("a")
         os.listdir(a), time.sleep(1)
         fails(mutex.close)
+    rejoin(rig)
     os.mkdir(a / "rejoined")
     fails(lambda: os.rmdir(a / "data.lock"))
     rig.expect(not (b / "data.lock").exists(), "the lock was left behind")

@@ -6,7 +6,8 @@ import contextlib
 import fcntl
 import os
 import sqlite3
-import time
+
+from lost_extensions import rejoin
 
 
 def run(rig):
@@ -38,11 +39,8 @@ def run(rig):
     rig.resume("here")
     with contextlib.suppress(OSError):
         os.close(lock)
-    for _ in range(200):
-        with contextlib.suppress(OSError):
-            (here / "probe").write_bytes(b"back")
-            break
-        time.sleep(0.1)
+    rejoin(rig, "here")
+    (here / "probe").write_bytes(b"back")
     assert "has lapsed" in rig.log("here")
     for name in "a lost journal", "a lost log":
         transact(name)

@@ -4,7 +4,7 @@ import os
 import select
 import subprocess
 
-from lost_extensions import kill_daemon
+from lost_extensions import kill_daemon, rejoin
 
 SOURCE = r"""
 #include <lmdb.h>
@@ -47,4 +47,6 @@ def run(rig, flags="0"):
     holder.stdin.close()
     holder.wait()
     rig.expect(answer(waiter) is not None, f"45 s after the holder had ended with status {holder.returncode}, the waiter still waits")
+    if flags != "0":
+        rejoin(rig)
     rig.expect((said := start()[1]) == "done", f"a new process cannot open the database: {said}")

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from lost_extensions import rejoin
 from sleepers import await_sleep
 
 CONTROL = os.environ.get("CONTROL") == "1"
@@ -24,7 +25,7 @@ def run(rig):
     time.sleep(1)
     with contextlib.suppress(OSError):
         os.close(file)
-    os.listdir(a)
+    rejoin(rig)
     if not CONTROL:
         os.open(b, os.O_RDONLY)  # This one stays awake.
         await_sleep(rig, a)

@@ -5,6 +5,8 @@ import signal
 import subprocess
 import time
 
+from lost_extensions import rejoin
+
 
 def run(rig):
     rig.start(latency="5")
@@ -13,6 +15,7 @@ def run(rig):
     os.write(log, b"a line")
     os.kill(rig.pids["a"], signal.SIGKILL)
     time.sleep(1)
+    rejoin(rig)
     assert subprocess.run(["sync", a / "log"], check=False, timeout=60).returncode, "the kill lost nothing"
     with contextlib.suppress(OSError):
         (os.close if os.environ.get("CONTROL") else os.fsync)(log)

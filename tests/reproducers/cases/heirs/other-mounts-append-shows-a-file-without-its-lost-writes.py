@@ -1,8 +1,8 @@
-"""A kill loses a server's writes, and another mount then changes those files. The server is shown only those that were written afresh, or accepted by `sync FILE`."""
+"""A kill loses a server's writes, and another mount then changes those files. The server is shown none of them until its mount rejoins, and then each as it is."""
 import subprocess
 import sys
 
-from lost_extensions import kill_daemon, saved_bytes
+from lost_extensions import kill_daemon, rejoin, saved_bytes
 
 WRITER = """
 import os, sys
@@ -10,11 +10,11 @@ for name in sys.argv[1:]:
     os.write(os.open(name, os.O_WRONLY | (os.O_APPEND if "log" in name else 0)), b"lost")
 print(flush=True), sys.stdin.read()
 """
-# What the other mount does, and what the server may then read.
+# What the other mount does, and what the file then holds.
 CHANGES = {
-    "appended": ("printf + >>appended", None),
-    "log": ("printf + >>log", None),
-    "patched": ("printf + 1<>patched", None),
+    "appended": ("printf + >>appended", b"saved+"),
+    "log": ("printf + >>log", b"saved+"),
+    "patched": ("printf + 1<>patched", b"+aved"),
     "rewritten": ("printf new >rewritten", b"new"),
     "appended-and-rewritten": ("printf + >>appended-and-rewritten; printf new >appended-and-rewritten", b"new"),
     "accepted": ("! sync accepted", b"saved"),
@@ -37,10 +37,11 @@ def run(rig):
     writer.stdout.readline()
     kill_daemon(rig)
     writer.communicate()
-    has_lost_append = saved_bytes(a / "log") == b"saved"  # It is committed after a second.
-    for name, (change, expected) in CHANGES.items():
-        if name != "log" or has_lost_append:
-            subprocess.run(["sh", "-c", change], cwd=b, check=True)
-            rig.expect((found := read(a / name)) == expected, f"after `{change}` it read {found}")
-    subprocess.run(["sync", a / "appended"], check=False)
-    rig.expect((found := read(a / "appended")) == b"saved+", f"after its own mount's `sync FILE` it read {found}")
+    has_lost_append = saved_bytes(b / "log") == b"saved"  # It is committed after a second.
+    changes = {name: it for name, it in CHANGES.items() if name != "log" or has_lost_append}
+    for name, (change, _) in changes.items():
+        subprocess.run(["sh", "-c", change], cwd=b, check=True)
+        rig.expect((found := read(a / name)) is None, f"after `{change}` it read {found}")
+    rejoin(rig)
+    for name, (change, expected) in changes.items():
+        rig.expect((found := read(a / name)) == expected, f"after `{change}` and a rejoin it read {found}")

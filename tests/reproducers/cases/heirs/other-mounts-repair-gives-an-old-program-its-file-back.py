@@ -1,7 +1,7 @@
-"""A program that has outlived a file's lost writes is refused it, even after its mount has slept. Another mount's sync, rewrite or removal gives it the file back."""
+"""A program that has outlived a file's lost writes is refused it, even after its mount has slept. After another mount's sync, rewrite or removal, a rejoin gives it the file back."""
 import subprocess
 
-from lost_extensions import kill_daemon, start_looker
+from lost_extensions import kill_daemon, rejoin, start_looker
 from sleepers import await_sleep
 
 TIMEOUT = 200
@@ -24,7 +24,9 @@ def run(rig):
         writer.communicate(b"\n")
     rig.pids["a"] = int((rig.home / "a.pid").read_text())
     await_sleep(rig, a)
-    for name, (repair, text) in REPAIRS.items():
+    for name, (repair, _) in REPAIRS.items():
         rig.expect((seen := lookers[name]()) == "EIO", f"before the file was {name}, it read {seen!r}")
         subprocess.run(["bash", "-c", repair], cwd=b / name, check=True)
+    rejoin(rig)
+    for name, (_, text) in REPAIRS.items():
         rig.expect((seen := lookers[name]()) == text, f"once the file was {name}, it read {seen!r}")

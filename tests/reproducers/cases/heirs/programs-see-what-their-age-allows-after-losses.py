@@ -1,7 +1,6 @@
 """Through random writes, kills, upgrades, exits and repairs, on a fork with a quota, each program is shown just what the manual says.
 
-One that ran beside a descriptor which lost writes gets EIO, and the written size by name, until the file is synced, written afresh or removed.
-A later one gets the saved bytes. SEEDS chooses the histories.
+Whatever its age, it gets EIO, and the written size by name, until the mount rejoins. It then gets the saved bytes. SEEDS chooses the histories.
 """
 import os
 import random
@@ -9,7 +8,7 @@ import subprocess
 import sys
 import time
 
-from lost_extensions import kill_daemon
+from lost_extensions import kill_daemon, rejoin
 
 TIMEOUT = 240
 PROGRAM = """
@@ -64,8 +63,10 @@ def play(rig, point, seed):
         check("beside the writer", [*programs, writer], "EIO", written)
         writer.communicate()
         disturb()
-        check("new, after its exit", [late := start()], saved, len(saved))
-        check("old, after its exit", programs, "EIO", written)
+        check("after its exit", [*programs, late := start()], "EIO", written)
+        rejoin(rig)
+        disturb()
+        check("after the rejoin", [*programs, late], saved, len(saved))
         repair = dice.choice(list(REPAIRS))
         saved = saved if repair == "sync" else f"text{turn}" * dice.randint(1, 3)
         subprocess.run(["bash", "-c", REPAIRS[repair].format(saved)], cwd=point, check=True, stderr=subprocess.DEVNULL)

@@ -3,7 +3,7 @@ import contextlib
 import os
 import subprocess
 
-from lost_extensions import kill_daemon, mount_with_table, saved_bytes
+from lost_extensions import kill_daemon, mount_with_table, rejoin, saved_bytes
 
 
 def run(rig):
@@ -11,6 +11,8 @@ def run(rig):
     os.write(scratch := os.open(path, os.O_RDWR | os.O_CREAT), b"new")
     kill_daemon(rig)
     for name, use in ("stat", lambda: os.stat(path)), ("listing", lambda: [it.stat() for it in os.scandir(path.parent)]), ("open", lambda: os.open(path, os.O_RDWR)):
+        if name == "open":
+            rejoin(rig)
         use()
         with contextlib.suppress(OSError):
             sent = os.sendfile(os.pipe()[1], scratch, 0, 99)

@@ -2,6 +2,8 @@
 import mmap
 import os
 
+from lost_extensions import rejoin
+
 SIZE = 48 << 20
 
 
@@ -16,6 +18,7 @@ def run(rig):
         mapped[name] = file, pages
     mapped["clean"][1].flush()
     os.kill(rig.pids["a"], 9)
+    rejoin(rig)
     for name, (file, pages) in mapped.items():
         with open(b / name, "r+b") as other:
             os.pwrite(other.fileno(), b"b", SIZE - 2)

@@ -2,7 +2,7 @@
 import subprocess
 import sys
 
-from lost_extensions import kill_daemon, mount_with_table, saved_bytes
+from lost_extensions import kill_daemon, mount_with_table, rejoin, saved_bytes
 
 WORKER = "import os, sys\nos.pwrite(os.open('table', os.O_RDWR), b'fresh', 0)\nprint(flush=True), sys.stdin.read()"
 
@@ -15,6 +15,7 @@ def run(rig):
     assert server() == b"fresh"
     kill_daemon(rig)
     worker.communicate()
-    rig.expect(saved_bytes(point / "table") == b"saved", "a later program cannot read the saved bytes")
-    rig.mapper(point / "table")()
+    rig.expect(rig.mapper(point / "table")() != b"saved", "a later program's mapping shows the file without the write")
     rig.expect(server() != b"saved", "the server's mapping shows the file without the write")
+    rejoin(rig)
+    rig.expect(saved_bytes(point / "table") == b"saved", "after the rejoin, a later program cannot read the saved bytes")

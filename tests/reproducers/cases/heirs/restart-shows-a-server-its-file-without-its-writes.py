@@ -1,4 +1,4 @@
-"""After a kill has lost a worker's writes, no process of its server is shown the file without them, until an fsync has told of that."""
+"""After a kill has lost a worker's writes, no process of its server is shown the file without them, until the mount rejoins."""
 import os
 import signal
 

@@ -1,9 +1,9 @@
-"""After a kill has lost a server's writes, no worker that shares its memory across an `exec` is shown the file without them, even a new one, until an fsync has told of that."""
+"""After a kill has lost a server's writes, no worker that shares its memory across an `exec` is shown the file without them, even a new one, until the mount rejoins."""
 import contextlib
 import mmap
 import os
 
-from lost_extensions import extend, kill_daemon, mount_with_table, start_looker
+from lost_extensions import extend, kill_daemon, mount_with_table, rejoin, start_looker
 
 
 def run(rig):
@@ -21,4 +21,6 @@ def run(rig):
         rig.expect(seen == ("EIO", "EIO", "EIO"), f"an old worker, a new one and another program read {seen}")
         with contextlib.suppress(OSError):
             os.fsync(table)
-        rig.expect(worker() == "saved", "the worker was still refused after an fsync")
+        rig.expect(worker() == "EIO", "an fsync has ended the refusal")
+        rejoin(rig)
+        rig.expect(worker() == "saved", "the worker was still refused after an fsync and a rejoin")

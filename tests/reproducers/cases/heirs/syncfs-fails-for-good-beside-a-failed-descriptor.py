@@ -5,6 +5,8 @@ import signal
 import subprocess
 import time
 
+from lost_extensions import rejoin
+
 
 def run(rig):
     rig.start(latency="5")
@@ -19,6 +21,7 @@ def run(rig):
     if os.environ.get("CONTROL"):
         with contextlib.suppress(OSError):
             os.close(log)
+    rejoin(rig)
     (a / "other").write_text("saved")
     statuses = [subprocess.run(["sync", "-f", a / "other"], check=False, timeout=60).returncode for _ in range(6)]
     assert statuses[0], "syncfs does not reach the daemon"

@@ -4,6 +4,8 @@ import os
 import signal
 import time
 
+from lost_extensions import rejoin
+
 
 def can_lock(file):
     try:
@@ -25,6 +27,7 @@ def run(rig):
         os.kill(daemon := int(pid_file.read_text()), signal.SIGKILL)
         while int(pid_file.read_text()) == daemon:
             time.sleep(0.01)
+        rejoin(rig)
         rig.expect(can_lock(readers["plain"]), "a descriptor that had lost nothing could not lock")
         rig.expect(not can_lock(losers["plain"]), "a descriptor that had lost writes could lock")
         rig.expect(not can_lock(readers["locked"]), "a file could be locked, though its last holder had lost writes")

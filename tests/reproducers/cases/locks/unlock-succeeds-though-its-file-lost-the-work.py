@@ -6,6 +6,8 @@ import os
 import signal
 import time
 
+from lost_extensions import rejoin
+
 
 def run(rig):
     rig.start("--quota", "1MB", latency="5")
@@ -26,6 +28,7 @@ def run(rig):
     time.sleep(1)
     unlock(lock, "written")
 
+    rejoin(rig)
     lock, filler = (os.open(a / name, os.O_RDWR | os.O_CREAT) for name in ("mapped", "filler"))
     os.ftruncate(lock, 65536)
     with contextlib.suppress(OSError):

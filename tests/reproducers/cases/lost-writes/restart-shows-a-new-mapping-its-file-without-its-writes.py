@@ -1,9 +1,5 @@
-"""A kill loses a worker's write. Its server, whose reads give `EIO`, opens the file again and maps it. Once a later program has mapped it too, the server's mapping shows the old bytes.
+"""A kill loses a worker's write. Its server opens the file again and maps it, and so does a later program. The server is not shown the old bytes.
 
-Kind: wrong-answer
-Promise: docs/semantics.md, "no program that may rely on them is shown the file without them".
-Cause: `LostWrites::has_earlier_reader` (fuse/src/lost_writes.rs) goes by the age of each handle, and not of its program. Only read.
-Fix: count a handle as earlier if `Losers::bars` holds for its opener.
 CONTROL=1 kills nothing.
 """
 import os

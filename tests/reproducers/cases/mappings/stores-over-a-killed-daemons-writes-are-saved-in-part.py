@@ -6,6 +6,7 @@ import mmap
 import os
 import signal
 
+from lost_extensions import rejoin
 from lost_tokens import succeeds
 
 SIZE, ELSEWHERE = 1 << 18, 1 << 17
@@ -24,6 +25,7 @@ def run(rig):
         assert pages[:8] == b"record 1"
         pages[at:at + 8] = b"record 2"
     os.kill(rig.pids["b"], signal.SIGKILL)
+    rejoin(rig, "b")
     for at, (mapper, _) in mappings.items():
         assert any(succeeds(os.fsync, mapper) for _ in range(4)), "every fsync failed"
         found = (a / str(at)).read_bytes()[at:at + 8]

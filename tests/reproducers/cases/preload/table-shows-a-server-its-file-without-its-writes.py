@@ -4,6 +4,8 @@ import signal
 import subprocess
 import time
 
+from lost_extensions import rejoin
+
 SERVER = """
 import os, sys, time
 if not os.fork():
@@ -35,3 +37,4 @@ def run(rig):
         answer = server.communicate("\n", timeout=60)[0].strip()
         print(kind, answer, server.returncode)
         rig.expect(answer != "3", f"under tarn {kind}, stat showed 3 of the 6 bytes, and no error")
+        rejoin(rig)

@@ -1,4 +1,4 @@
-"""A lapse loses a server's write, and another mount appends to that file. After the rejoin the server is not shown the file without its write."""
+"""A lapse loses a server's write, and another mount appends to that file. The server is not shown the file without its write, since `--rejoin` does not end that lapse."""
 import contextlib
 import subprocess
 import sys
@@ -9,12 +9,11 @@ WRITER = "import os, sys; os.write(os.open('table', os.O_WRONLY), b'lost'); prin
 
 def run(rig):
     rig.start(latency="5")
-    b, a = rig.mount("b"), rig.mount("a")
+    b, a = rig.mount("b"), rig.mount("a", "--rejoin")
     (a / "table").write_bytes(b"first"), (a / "table").write_bytes(b"saved")
     writer = subprocess.Popen([sys.executable, "-c", WRITER], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     writer.stdout.readline()
     rig.pause("a"), time.sleep(34), rig.resume("a")
-    rig.tarn("rejoin", a, check=True)
     writer.communicate()
     (a / "table").stat()
     subprocess.run(["sh", "-c", "printf + >>table"], cwd=b, check=True)

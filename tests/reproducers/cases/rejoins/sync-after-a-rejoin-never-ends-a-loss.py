@@ -3,6 +3,8 @@ import os
 import subprocess
 import time
 
+from lost_extensions import rejoin
+
 WRITER = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'new'); print(flush=True); sys.stdin.read()"
 
 
@@ -16,8 +18,7 @@ def run(rig):
     rig.pause("a")
     time.sleep(34)
     rig.resume("a")
-    while "writes again" not in rig.log("a"):
-        time.sleep(0.1)
+    rejoin(rig)
     if os.environ.get("CONTROL") == "1":
         writer.communicate()
         time.sleep(1)

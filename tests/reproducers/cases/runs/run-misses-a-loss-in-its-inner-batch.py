@@ -4,7 +4,7 @@ import signal
 import subprocess
 import time
 
-from lost_extensions import saved_bytes
+from lost_extensions import rejoin, saved_bytes
 
 WRITER = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'result'); print(flush=True); input()"
 
@@ -19,7 +19,9 @@ def run(rig):
         jobs[kind].stdout.readline()
     os.kill(rig.pids["a"], signal.SIGKILL)
     time.sleep(1)
-    for kind, job in jobs.items():
+    for job in jobs.values():
         job.communicate(b"\n", timeout=60)
+    rejoin(rig)
+    for kind, job in jobs.items():
         found = saved_bytes(a / kind)
         rig.expect(job.returncode == 125 or found == b"result", f"tarn {kind} exited with {job.returncode}, and the output is {found}")

@@ -4,7 +4,7 @@ import signal
 import subprocess
 import time
 
-from lost_extensions import saved_bytes
+from lost_extensions import rejoin, saved_bytes
 
 WRITER = "import os, sys, time; time.sleep(1); os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'result'); print(flush=True); time.sleep(3)"
 MIDDLES = {"of-another-mount": '"$1" batch ../other -- "$@"', "that-has-ended": """"$1" batch . -- sh -c '"$@" & sleep 0.5' - "$@" """}
@@ -25,7 +25,9 @@ def run(rig):
         job.stdout.readline()
     os.kill(rig.pids["a"], signal.SIGKILL)
     time.sleep(1)
-    for name, job in jobs.items():
+    for job in jobs.values():
         job.communicate(timeout=60)
+    rejoin(rig)
+    for name, job in jobs.items():
         found = saved_bytes(a / name)
         rig.expect(job.returncode == 125 or found == b"result", f"a {name} exited with {job.returncode}, and the output is {found}")

@@ -4,6 +4,8 @@ import signal
 import subprocess
 import time
 
+from lost_extensions import rejoin
+
 DATA = b"x" * 5000
 
 
@@ -22,5 +24,7 @@ def run(rig):
     os.kill(rig.pids["other"], signal.SIGKILL)
     time.sleep(2)
     job.stdin.close()
-    status, saved = job.wait(), backup.read_bytes()
+    status = job.wait()
+    rejoin(rig, "other")
+    saved = backup.read_bytes()
     rig.expect(status or saved == DATA, f"the status is 0, and the file has {len(saved)} of its {len(DATA)} bytes")

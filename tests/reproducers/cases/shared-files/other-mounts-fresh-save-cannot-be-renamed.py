@@ -4,6 +4,8 @@ import os
 import signal
 import time
 
+from lost_extensions import rejoin
+
 
 def run(rig):
     rig.start(latency="5")
@@ -16,6 +18,7 @@ def run(rig):
     with contextlib.suppress(OSError):
         os.close(file)
         raise AssertionError("the kill lost nothing")
+    rejoin(rig)
     ((a if os.environ.get("CONTROL") else b) / "out/file").write_text("second try")
     assert (a / "out/file").read_text() == "second try"
     for call, path, to in (os.chmod, "out/file", 0o755), (os.rename, "out/file", a / "out/final"), (os.rename, "out", a / "release"):

@@ -9,6 +9,8 @@ import subprocess
 import sys
 import time
 
+from lost_extensions import rejoin
+
 
 def run(rig):
     rig.start(latency="5")
@@ -30,11 +32,8 @@ def run(rig):
     # Nothing can be changed under a lock that has been lost.
     with contextlib.suppress(OSError):
         os.close(held)
-    while True:
-        with contextlib.suppress(OSError):
-            (a / "probe").write_bytes(b"x")
-            break
-        time.sleep(0.1)
+    rejoin(rig)
+    (a / "probe").write_bytes(b"x")
     other.communicate(f"{a / 'file'}\n")
     rig.expect(other.returncode == 0, "another program cannot change the attributes of a file whose writes a lapse has lost")
     with contextlib.suppress(OSError):

@@ -4,6 +4,8 @@ import os
 import signal
 import time
 
+from lost_extensions import rejoin
+
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
@@ -22,7 +24,7 @@ def run(rig):
     time.sleep(1)
     with contextlib.suppress(OSError):
         os.close(file)
-    os.listdir(a)
+    rejoin(rig)
     rig.pids["a"] = int((rig.home / "a.pid").read_text())
     if not CONTROL:
         rig.pause("a")

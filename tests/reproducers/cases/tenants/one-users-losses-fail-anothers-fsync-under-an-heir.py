@@ -4,6 +4,8 @@ import resource
 import signal
 import time
 
+from lost_extensions import rejoin
+
 COUNT = 4300
 
 
@@ -33,6 +35,7 @@ def run(rig):
         time.sleep(0.01)
     a.stat()
     rig.tarn("upgrade", a, check=True)
+    rejoin(rig)
     wrong = sum(bool(fails(a / f"sound-{number}")) for number in range(COUNT))
     rig.expect(not wrong, f"fsync failed for {wrong} files that have lost nothing")
     rig.expect(all(fails(a / f"lost-{number}") for number in range(0, COUNT, 43)), "a loss has been forgotten")

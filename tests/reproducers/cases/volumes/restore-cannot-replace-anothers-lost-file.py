@@ -4,6 +4,8 @@ import signal
 import subprocess
 import time
 
+from lost_extensions import rejoin
+
 WRITER = """
 import os, sys, time
 os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_TRUNC), b"half")
@@ -29,6 +31,7 @@ def run(rig):
     time.sleep(3)
     writer.kill()
     writer.wait()
+    rejoin(rig)
     as_user = ["setpriv", f"--reuid={USER}", f"--regid={USER}", "--clear-groups"]
     done = rig.tarn("restore", file.parent, "--from", "good", "--replace", prefix=as_user)
     rig.expect(done.returncode == 0 and file.read_text() == "good", done.stderr.strip())

@@ -90,14 +90,14 @@ impl Run<'_> {
         self.case.history.mode(self.command).rejoin && !runs(self.case).any(has_lost)
     }
 
-    /// The first kill or lapse of its mount that came after its first close, and that must end it.
+    /// The first kill, lapse or stop of its mount that came after its first close, and that must end it.
     fn fatal_fault(&self) -> Option<&Fault> {
         let span = self.closes.first()?.end..self.command.end;
         let kills = self.case.history.faults.iter().filter(|it| it.kind == FaultKind::Kill);
         // SIGTERM commits, and takes its time.
         let kills = kills.filter(|kill| !kill.label.starts_with("Terminate"));
-        let faults =
-            kills.chain(self.case.timeline.lapsing_pauses().filter(|it| !self.may_outlive(it)));
+        let lapses = self.case.timeline.lapsing_pauses().filter(|it| !self.may_outlive(it));
+        let faults = kills.chain(lapses).chain(self.case.timeline.stops());
         let own = faults.filter(|it| it.strikes(self.command) && span.contains(&it.began));
         own.min_by_key(|fault| fault.began)
     }

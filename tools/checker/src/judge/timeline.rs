@@ -71,7 +71,7 @@ impl<'a> Timeline<'a> {
                 && !it.mode.read_only_keys
                 && (it.mounted..it.last_seen).contains(&fault.began)
         });
-        fault.kind == FaultKind::Replacement
+        matches!(fault.kind, FaultKind::Replacement | FaultKind::Stop)
             || fault.kind == FaultKind::Pause
                 && fault.nodes.len() == 1
                 && fault.ended - fault.began <= SHORT_PAUSE
@@ -107,7 +107,18 @@ impl<'a> Timeline<'a> {
                     // A loss that no fsync has reported fails the file's next one.
                     let reports_loss = failed.action.is_fsync()
                         && self.failure_before(failed).is_some_and(is_struck);
-                    fault.strikes(failed) && (is_struck(failed) || reports_loss)
+                    let reports_too = self.is_first_sync_of_old_mapping(fault, failed)
+                        && self.failures_beside(failed).any(|it| {
+                            it.path == failed.path
+                                && fault.began <= it.end
+                                && it.start <= fault.ended
+                        });
+                    fault.strikes(failed) && (is_struck(failed) || reports_loss || reports_too)
+                }
+                FaultKind::Stop => {
+                    fault.strikes(failed)
+                        && fault.began <= failed.end
+                        && failed.start <= fault.ended
                 }
                 // A file whose staged bytes were overwritten may fail. Nobody else writes the probe's.
                 FaultKind::Pause
@@ -128,12 +139,34 @@ impl<'a> Timeline<'a> {
         })
     }
 
-    /// The last operation of the same mount that had failed on the same path.
+    /// The last operation of the same mount that had failed on the same path, other than for a stop.
     fn failure_before(&self, failed: &Operation) -> Option<&Operation> {
+        let is_refused = |it: &Operation| {
+            self.stops()
+                .any(|stop| stop.strikes(it) && (stop.in_force..stop.ended).contains(&it.start))
+        };
         let earlier = self
             .failures_beside(failed)
-            .filter(|it| it.start < failed.start && it.path == failed.path);
+            .filter(|it| it.start < failed.start && it.path == failed.path && !is_refused(it));
         earlier.max_by_key(|it| it.start)
+    }
+
+    /// Whether `failed` is the first `msync` since `kill` through a descriptor from before it. As on a disk, each such descriptor
+    /// hears of its file's loss once, whoever else has. One thread keeps these open, until a call fails.
+    fn is_first_sync_of_old_mapping(&self, kill: &Fault, failed: &Operation) -> bool {
+        let is_earlier_use = |it: &&Operation| {
+            matches!(it.action, Action::Update { mapped: true, .. })
+                && it.id.session() == failed.id.session()
+                && it.path == failed.path
+                && it.start < failed.start
+        };
+        matches!(&failed.outcome, Outcome::Failed(error) if error.starts_with("msync: "))
+            && (self.history.operations.iter().filter(is_earlier_use).max_by_key(|it| it.start))
+                .is_some_and(|last| last.succeeded() && last.start < kill.began)
+    }
+
+    pub(super) fn stops(&self) -> impl Iterator<Item = &'a Fault> {
+        self.of_kind(FaultKind::Stop)
     }
 
     /// Whether the operation's mount failed a call during `pause`, or just after it.

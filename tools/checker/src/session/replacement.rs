@@ -35,7 +35,11 @@ impl Session<'_> {
         self.inspect(process::wait_until(PATIENCE, || heir().is_some()), "no heir has started");
         self.heir = heir().or(self.heir);
         let kind = if kills { FaultKind::Replacement } else { FaultKind::Nuisance };
+        let began = fault.began;
         self.recorder.fault(Fault { kind, ended: now(), ..fault });
+        if kills {
+            self.outlast_stop(began);
+        }
     }
 
     /// Kills the daemon, and first any sentinel that would replace it.

@@ -57,3 +57,62 @@ fn a_link_fails_only_once_a_struck_writer_has_had_five_seconds_to_answer() {
         }
     });
 }
+
+/// A kill at once, and a stop of ten seconds. The story goes on from their start.
+fn stop(story: &mut Story) {
+    story.fault(FaultKind::Replacement, 0, 0);
+    story.rewind(1);
+    story.fault(FaultKind::Stop, 0, 10);
+    if let Some(Event::Fault(fault)) = story.events.last_mut() {
+        fault.label = Fault::STOP.into();
+    }
+    story.rewind(11);
+}
+
+#[test]
+fn a_stopped_mount_changes_nothing() {
+    assert_breaks(&[Fenced], |story, wrong| {
+        stop(story);
+        story.add(0, "f", CREATE, if wrong { Outcome::Done } else { refusal("open") });
+        if let [.., Event::Began { at: start, .. }, Event::Ended { at: end, .. }] =
+            &mut story.events[..]
+        {
+            (*start, *end) = (*start + 1, *start + 2);
+        }
+    });
+}
+
+#[test]
+fn a_stop_excuses_no_later_error_and_none_elsewhere() {
+    for (node, seconds) in [(0, 11), (1, 5)] {
+        assert_breaks(&[Undisturbed], |story, wrong| {
+            stop(story);
+            story.seconds += 3;
+            story.add(0, "f", APPEND, refusal("open"));
+            story.seconds += if wrong { seconds - 5 } else { 0 };
+            story.add(if wrong { node } else { 0 }, "f", APPEND, refusal("fsync"));
+        });
+    }
+}
+
+#[test]
+fn a_descriptor_from_before_a_loss_hears_of_it_once() {
+    let update = |mapped| Action::Update {
+        slot: 0,
+        size: SIZE,
+        lock: Lock::Flock,
+        mapped,
+        commit: Commit::Fsync,
+    };
+    assert_breaks(&[Undisturbed], |story, wrong| {
+        story.add(0, "f", update(true), Outcome::Contents(Vec::new()));
+        story.add(0, "f", update(false), refusal("fsync"));
+        story.rewind(2);
+        story.fault(FaultKind::Replacement, 0, 1);
+        story.seconds += 10;
+        story.add(0, "f", update(false), refusal("fsync"));
+        for _ in 0..=u32::from(wrong) {
+            story.add(0, "f", update(true), refusal("msync"));
+        }
+    });
+}
