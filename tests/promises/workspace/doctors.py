@@ -103,9 +103,9 @@ def fail_in_an_upgrade(judged: Verdict) -> None:
     find(judged, "look", lambda op: any(op["node"] in fault["nodes"] and meets(fault, op, 1) for fault in upgrades))["error"] = "EIO"
 
 
-def lapse_for_nothing(judged: Verdict) -> None:
+def lapse_for_nothing(judged: Verdict, kind: str = "lapse") -> None:
     op = find(judged, "look", lambda op: is_calm(judged, op))
-    judged.events["lapse"].append({"node": op["node"], "start": op["start"], "end": op["end"]})
+    judged.events[kind].append({"node": op["node"], "start": op["start"], "end": op["end"]})
 
 
 def withhold_output(judged: Verdict) -> None:
@@ -161,6 +161,7 @@ breaks("no call fails on a mount that lives", lambda it: find(it, "step", lambda
 breaks("no call fails on a mount that lives", lambda it: find(it, "exit", lambda op: is_calm(it, op)).update(status=-7))
 breaks("an upgrade fails no call", fail_in_an_upgrade)
 breaks("a mount lapses only after a long stall, a whole cut or two faults", lapse_for_nothing)
+breaks("a mount stops only after its own kill or lapse", lambda it: lapse_for_nothing(it, "stop"))
 breaks("every mount and database works again within 75 s of a fault", lambda it: it.events["settled"][0].update(has_recovered=False))
 breaks("no program hangs", lambda it: it.events["hung"].append({"node": 0}))
 breaks("no name or byte is in the store or a cache in the clear", leak)

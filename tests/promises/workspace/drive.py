@@ -266,11 +266,13 @@ class Driver:
         self.rig.control(**dict.fromkeys(rates, 0))
 
     def mend(self, node: Node, since: float) -> None:
-        """Does what an operator would: mounts a dead mount again, or has a lapsed one rejoin once its programs have ended."""
+        """Does what an operator would: mounts a dead mount again, or has a lapsed or stopped one rejoin once its programs have ended."""
         is_lapsed = node not in self.dead and self.figure(node, "lapsed")
-        if (lapses := self.rig.log(node.name).count("this mount has lapsed")) > node.lapses or is_lapsed:
+        if (lapses := self.rig.log(node.name).count("this mount has lapsed")) > node.lapses:
             node.lapses = lapses
             self.event("lapse", node=node.number, start=since)
+        elif is_lapsed:
+            self.event("stop", node=node.number, start=since)
         if node in self.dead:
             self.dismiss(node)
             subprocess.run(["umount", "-l", self.home / node.name], capture_output=True, timeout=60, check=False)

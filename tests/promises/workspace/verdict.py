@@ -233,6 +233,8 @@ class Verdict:
             own = [fault for fault in near if lapse["node"] in fault["nodes"]]
             is_listed = any(fault["end"] - fault["start"] > PATIENCE or fault["text"].endswith("both") for fault in own) or own and len(near) > 1
             self.check(71, "a mount lapses only after a long stall, a whole cut or two faults", is_listed, lapse, *near)
+        for stop in self.events["stop"]:
+            self.check(450, "a mount stops only after its own kill or lapse", self.is_struck(stop["node"], stop["start"], stop["end"]), stop)
         for event in self.events["settled"]:
             self.check(68, "every mount and database works again within 75 s of a fault", event["has_recovered"], event)
         self.check(79, "no program hangs", not self.events["hung"], *self.events["hung"])

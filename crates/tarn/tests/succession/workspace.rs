@@ -33,7 +33,10 @@ fn workspace_goes_through(rounds: usize) {
             assert_eq!(tell(word, &there), "well");
             match change {
                 Change::Upgrade => here.upgrade(),
-                Change::Kill => here.kill_and_await_heir(),
+                Change::Kill => {
+                    here.kill_and_await_heir();
+                    here.run(&format!("{TARN} rejoin ."));
+                }
             }
             if round % 5 == 1 {
                 there.upgrade();
