@@ -27,6 +27,7 @@ An independent hunt showed four scripts that exit with 0 after one kill and dest
 - **A conflict, or a page that a quota refuses, stops nothing.** Any user could cause those, and after a conflict the file has another mount's newer bytes. So older programs are no longer refused after them, which the changelog withdraws.
 - **Write-backs pass.** They name no caller, and to refuse them would lose stores from before the kill.
 - **Outsiders are refused while failed runs are being killed**, though they have seen nothing. Membership is the one thing that tells them apart, and the stop should not rest on it twice.
+- **A failed run's locks are given up for the mount.** Runs used to fail only with a lapse, which ends all locks. In the first build a killed member's unlock was refused like its other changes, and the mount lapsed over it. The checker's `replaced-runs` found that.
 - **A refused `write` counts as failed**, so that the close after it does not commit half a rewrite.
 
 ## What was deleted, and what was not

@@ -155,7 +155,8 @@ impl FileLocks {
             }
             Ok(())
         };
-        let _ = self.context.mount.transact(leave).await;
+        let mount = &self.context.mount;
+        let _ = mount.even_after_failure(|| mount.transact(leave)).await;
     }
 
     /// Whether `owner` holds a lock on the file. Free, so close can ask every time.
@@ -254,7 +255,7 @@ impl FileLocks {
         let note = |left: Result<_>| left.map(|left| self.held.note((ino, request.owner), left));
         let (mount, mut was_log_up) = (&self.context.mount, false);
         let unlocked = loop {
-            let unlocked = mount.transact_then(unlock, note).await;
+            let unlocked = mount.even_after_failure(|| mount.transact_then(unlock, note)).await;
             if unlocked.is_ok() || !mount.is_in_outage() {
                 break unlocked;
             }

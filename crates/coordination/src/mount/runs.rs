@@ -91,6 +91,20 @@ impl Mount {
         Ok(())
     }
 
+    /// Runs `undo`, which gives up something of the caller's. If that is a member of a run that has failed, and so may change
+    /// nothing, it runs again for the mount.
+    pub async fn even_after_failure<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        undo: impl Fn() -> F,
+    ) -> Result<T, E> {
+        match undo().await {
+            Err(_) if self.shared.state.read().has_failed_caller() => {
+                Box::pin(Party::Mount.run(undo())).await
+            }
+            outcome => outcome,
+        }
+    }
+
     /// What any outsider would learn from `key`.
     pub fn learnt_from(&self, key: &Key) -> Learnt {
         let state = self.shared.state.read();

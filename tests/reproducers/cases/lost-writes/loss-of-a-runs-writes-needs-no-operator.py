@@ -1,4 +1,7 @@
-"""A kill or a lapse loses the write of a program in a run. Every run ends with 125, and the mount goes on by itself, unless a program outside has seen that write."""
+"""A kill or a lapse loses the write of a program in a run. Every run ends with 125, and the mount goes on by itself, unless a program outside has seen that write.
+
+Another run has a lock, which ends with it.
+"""
 import os
 import subprocess
 import sys
@@ -8,6 +11,7 @@ from lost_extensions import rejoin
 
 TIMEOUT = 240
 WRITER = "import os; os.write(os.open('draft', os.O_WRONLY), b'lost, and longer'); print(flush=True), os.read(0, 1)"
+HOLDER = "import fcntl, os; fcntl.lockf(os.open('lock', os.O_WRONLY | os.O_CREAT), fcntl.LOCK_EX); print(flush=True), input()"
 LOOKS = {"nobody": lambda path: None, "a reader": lambda path: path.read_text(), "a stat": os.stat}
 
 
@@ -22,7 +26,7 @@ def run(rig):
         point = rig.home / name
         (b / "draft").write_text("old")
         runs = [subprocess.Popen([rig.binary, "run", point, "--", sys.executable, "-c", program], cwd=point, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-                for program in ("print(flush=True), input()", WRITER)]
+                for program in (HOLDER, WRITER)]
         assert all(job.stdout.readline() for job in runs)
         LOOKS[looker](point / "draft")
         lose(name)
