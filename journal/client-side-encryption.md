@@ -30,9 +30,16 @@ So metadata's nonces are a keyed hash of the identity and the content. Chunks ar
 
 ## Relatives
 
-A fork has all its ancestors' data keys and one of its own. A head is encrypted under its volume's data key, and a process remembers the data keys that it has met. Three things follow with no further mechanism:
-a fork can finish destroying a retired parent whose user's key has changed, a rekey that died can be repeated, and an heir or a dormant mount needs no user's key at all.
-The price is that a fork can decrypt what its parent writes later. Giving the parent a new data key at each fork would have meant telling running mounts, and a head that grows with each of a template's forks.
+A fork has all its ancestors' data keys and one of its own. A head is encrypted under its volume's data key, and a process remembers the data keys that it has met, so an heir needs no user's key.
+
+At first a fork or a copy could be given another user's key, and `tarn rekey` could change one. [That was a leak](bugs/fork-with-its-own-key-decrypts-its-parent.md), so all relatives now have one user's key for good.
+
+| Option | What decided it |
+| --- | --- |
+| Give the parent a new data key at each fork | Running mounts would have to be told, and a template's head would grow with each fork. The fork could still read all that the parent had ever written, such as deleted files in its history. |
+| Encrypt everything afresh for the fork | That is `tarn export` and `tarn create --from`, which exist. |
+| Refuse another key for a fork, and keep `tarn rekey` for a volume with no relatives | A volume does not know of its copies. Each would open with the old key, and decrypt what its source writes under the new one. |
+| **One key, which never changes** | Chosen. Nothing then passes for a boundary that is none. The cost is that a key cannot be rotated without an export. |
 
 A parent and its fork number their writers on from the same id, so their segments have the same names and identities, and the fork has the parent's key. A store could have served one for the other. So a segment must be under the volume's own key.
 

@@ -15,7 +15,7 @@ use crate::{Framing, Head, Identity, KeyError, Keys, SecretKey, StandIn, tagged}
 pub struct Keychain {
     /// The user's. New volumes get the first.
     given: Vec<SecretKey>,
-    /// The data keys in the heads that have passed. They open those volumes' and their ancestors' heads, whatever the users' keys become.
+    /// The data keys in the heads that have passed. They open those volumes' and their ancestors' heads.
     learnt: Mutex<BTreeMap<Fingerprint, SecretKey>>,
 }
 

@@ -38,16 +38,9 @@ impl Keys {
         Self { inherited, wrapped: user.wrap(&own), own }
     }
 
-    /// Has only this `user` key open the head from now on.
-    pub fn wrap_for(&mut self, user: &SecretKey) {
-        self.wrapped = user.wrap(&self.own);
-    }
-
-    /// If these are a snapshot's, gives them the user's key of its `volume`, which may have been changed meanwhile.
-    pub fn follow(&mut self, volume: &Self) {
-        if self.own == volume.own {
-            self.wrapped = volume.wrapped;
-        }
+    /// Whether this is the `user` key that opens their head.
+    pub fn are_for(&self, user: &SecretKey) -> bool {
+        user.wrap(&self.own) == self.wrapped
     }
 
     /// The data keys, in the order by which frames name them.
@@ -96,4 +89,7 @@ pub enum KeyError {
     /// Its checksum is right, so this is no accident.
     #[error("its head has been changed by somebody who does not have its key")]
     #[n(3)] Forged,
+    /// A fork or a copy can decrypt its source, so a key of its own would keep nobody out.
+    #[error("a fork or a copy must have its source's key, and another was given first")]
+    #[n(4)] NotInherited,
 }

@@ -39,17 +39,6 @@ pub(crate) struct KeyArgs {
     key_command: Vec<OsString>,
 }
 
-// Without one, a fork or a copy opens with its source's key.
-#[derive(clap::Args)]
-pub(crate) struct NewKeyArgs {
-    /// Give the encrypted volume the key in this file
-    #[arg(long, value_name = "FILE")]
-    new_key_file: Option<PathBuf>,
-    /// Give it the key that this shell command prints
-    #[arg(long, value_name = "COMMAND", conflicts_with = "new_key_file")]
-    new_key_command: Option<OsString>,
-}
-
 enum Source {
     File(PathBuf),
     Command(OsString),
@@ -82,20 +71,6 @@ pub(crate) fn variables() -> impl Iterator<Item = String> {
 /// Whether any of the variables is set.
 pub(crate) fn are_in_environment() -> bool {
     !sources_in_environment().is_empty()
-}
-
-impl NewKeyArgs {
-    /// Puts the new key, if there is one, first in the [`keychain`], which must not have been used yet.
-    pub(crate) fn install(&self) -> Result<Option<SecretKey>, Failure> {
-        let file = self.new_key_file.clone().map(Source::File);
-        let Some(source) = file.or(self.new_key_command.clone().map(Source::Command)) else {
-            return Ok(None);
-        };
-        let keys = [source.read()?, read_all()?].concat();
-        let new = keys[0].clone();
-        adopt(Keychain::new(keys));
-        Ok(Some(new))
-    }
 }
 
 /// This process's keys. The first call reads them, so a command runs once.

@@ -386,10 +386,7 @@ impl Claim {
         let id = self.draft.fork_id();
         let ((head, _), version) =
             try_join(source.pin(&tails, id, self.store.url()?), self.version()).await?;
-        let mut head = self.head_at(&source.store, &Moment { head, tails }).await?;
-        if let Some((keys, parents)) = head.keys.as_mut().zip(source.head.keys.as_ref()) {
-            keys.follow(parents);
-        }
+        let head = self.head_at(&source.store, &Moment { head, tails }).await?;
         self.replace(&version, head.encode()).await.map(|()| head)
     }
 

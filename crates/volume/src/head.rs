@@ -50,6 +50,9 @@ pub(crate) fn new_keys(
     match (store.keychain().given().first(), inherited) {
         (Some(_), Some(None)) => Err(HeadError::Key(KeyError::Unencrypted)),
         (None, Some(Some(_))) => Err(HeadError::Key(KeyError::Missing)),
+        (Some(user), Some(Some(keys))) if !keys.are_for(user) => {
+            Err(HeadError::Key(KeyError::NotInherited))
+        }
         (user, _) => Ok(user.map(|user| {
             Box::new(Keys::new(SecretKey(new_secret(store)), inherited.flatten(), user))
         })),

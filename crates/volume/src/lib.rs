@@ -74,7 +74,7 @@ pub use purge::{
     Outset, check_purged, forget_merges, pass_epochs_of, release_dead_pins, sweep_old_logs,
 };
 pub use recovery::{Stalled, recover};
-pub use rekey::{NewKey, rekey};
+pub use rekey::rekey;
 pub use restore::{Existing, Restored, restore};
 pub use retire::release_stale_pins;
 pub use rollback::{RolledBack, rollback};

@@ -12,7 +12,7 @@ const FILE: Identity = Identity::Chunk(CHUNK);
 
 fn head(own: u8, parent: Option<&Head>) -> Head {
     let keys = Keys::new(SecretKey([own; _]), parent.and_then(|it| it.keys.as_deref()), &USER);
-    Head { level: Level(2), keys: Some(keys.into()), ..samples::head() }
+    Head { level: Level::THIRD, keys: Some(keys.into()), ..samples::head() }
 }
 
 fn fork() -> Head {

@@ -10,7 +10,6 @@ use super::gc;
 use crate::access::Access;
 use crate::failure::Failure;
 use crate::interruption::interruption;
-use crate::keys::NewKeyArgs;
 use crate::output::Format;
 use crate::volume::{NetworkArgs, Volume};
 use crate::{progress, runtime};
@@ -32,8 +31,6 @@ pub(crate) struct Args {
     #[command(flatten)]
     network: NetworkArgs,
     #[command(flatten)]
-    new_key: NewKeyArgs,
-    #[command(flatten)]
     format: Format,
 }
 
@@ -43,10 +40,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
     })
 }
 
-async fn copy(
-    Args { source, target: url, network, new_key, format }: &Args,
-) -> Result<(), Failure> {
-    new_key.install()?;
+async fn copy(Args { source, target: url, network, format }: &Args) -> Result<(), Failure> {
     network.check()?;
     let access = Access::new(&StoreConfig::from_env().for_target());
     let target = || Volume::reached_by(url, &access).map_err(of_target);

@@ -10,7 +10,6 @@ use tarn_store::StoreError;
 use tarn_volume::{Parent, Vacancy, VolumeError, fork_into};
 
 use crate::failure::Failure;
-use crate::keys::NewKeyArgs;
 use crate::output::Format;
 use crate::runtime;
 use crate::volume::Volume;
@@ -35,8 +34,6 @@ pub(crate) struct Args {
     #[arg(long, value_name = "URL")]
     log: Option<VolumeUrl>,
     #[command(flatten)]
-    new_key: NewKeyArgs,
-    #[command(flatten)]
     format: Format,
 }
 
@@ -45,8 +42,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
         .map_err(|failure| failure.during(format!("cannot fork {} to {}", args.url, args.new_url)))
 }
 
-async fn fork(Args { url, new_url, log, new_key, format }: &Args) -> Result<(), Failure> {
-    new_key.install()?;
+async fn fork(Args { url, new_url, log, format }: &Args) -> Result<(), Failure> {
     let Sides { parent, vacancy, network } = Sides::find(url, new_url, None).await?;
     let log = log.as_ref().map(VolumeUrl::to_string);
     fork_into(parent, vacancy, log.as_deref(), network.as_deref()).await.map_err(explain)?;

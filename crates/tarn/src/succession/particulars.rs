@@ -32,7 +32,7 @@ pub(crate) struct Particulars {
     #[n(8)] pub(crate) snapshot: Option<MountedSnapshot>,
     /// The [`ESTATE_FORMAT`] of whoever wrote these.
     #[n(10)] estate_format: u32,
-    /// Those of an encrypted volume. They stay good if the user's key is changed.
+    /// Those of an encrypted volume.
     #[n(11)] pub(crate) data_keys: Option<Vec<SecretKey>>,
 }
 

@@ -195,7 +195,7 @@ fn a_snapshot_is_published_twice_with_keys_that_end_in_newlines() {
 }
 
 #[test]
-fn a_key_in_the_secret_encrypts_a_volume_and_a_clone_may_have_its_own() {
+fn a_key_in_the_secret_encrypts_a_volume_and_its_clones() {
     let (driver, [first, second]) = (Driver::new(), ["1f", "2e"].map(|it| it.repeat(32)));
     let create = |mut request: CreateVolumeRequest, name: &str, keys: &str| {
         request.secrets.insert(name.into(), format!("{keys}\n"));
@@ -214,9 +214,11 @@ fn a_key_in_the_secret_encrypts_a_volume_and_a_clone_may_have_its_own() {
     fs::write(driver.path("a/file"), "bytes").unwrap();
 
     let both = format!("{second},{first}");
-    let clone = create(clone_of(volume(&id), "pvc-2", MIB), "TARN_KEY", &both).unwrap();
-    assert_code(publish(&clone, "b", &first), Code::PermissionDenied);
-    publish(&clone, "b", &second).unwrap();
+    let clone_with = |keys| create(clone_of(volume(&id), "pvc-2", MIB), "TARN_KEY", keys);
+    assert_code(clone_with(&both), Code::PermissionDenied);
+    let clone = clone_with(&first).unwrap();
+    assert_code(publish(&clone, "b", &second), Code::PermissionDenied);
+    publish(&clone, "b", &first).unwrap();
     assert_eq!(fs::read(driver.path("b/file")).unwrap(), b"bytes");
 }
 

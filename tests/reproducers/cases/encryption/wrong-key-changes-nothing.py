@@ -19,8 +19,6 @@ def run(rig):
                     ["snapshot", url, "more"], ["snapshot", url, "--list"], ["snapshot", url, "kept", "--delete"], ["diff", f"{url}@kept", url],
                     ["rollback", url, "--to", "kept"], ["quota", url], ["quota", url, "1GB"], ["level", url], ["read-only-keys", url, "on"],
                     ["expel", url, "worker"], ["move-log", url, "--remove"], ["destroy", url, "--yes"]]
-        if url != rig.url or flags:
-            commands.append(["rekey", url, "--new-key-file", wrong])
         for command in commands:
             done = rig.tarn(*command, *flags)
             rig.expect(done.returncode == 5 and words in done.stderr, f"{command} with {flags}: {done.returncode}, {done.stderr}")
