@@ -1,8 +1,10 @@
 # shellcheck shell=bash
 # Sourced by the scripts that need the build of another release.
 
+# The last release of each level.
 earlier_release=a8b8603e
-last_release=8ceece68
+outdated_release=8ceece68
+last_release=e47d27c6
 work=$PWD/target/releases
 
 # build NAME: builds the sources in $work/source, as $work/NAME.
@@ -16,15 +18,17 @@ unpack() {
     tar --extract --touch --directory "$work/source"
 }
 
-# require_releases: builds those two, unless EARLIER_TARN and LAST_TARN name their programs, and exports these.
+# require_release VARIABLE COMMIT: builds that release, unless the variable names its program, and exports the variable.
+require_release() {
+    if [[ -z ${!1:-} ]]; then
+        git archive "$2" | unpack
+        build "$2"
+    fi
+    export "$1=${!1:-$work/$2}"
+}
+
 require_releases() {
-    if [[ -z ${EARLIER_TARN:-} ]]; then
-        git archive "$earlier_release" | unpack
-        build earlier
-    fi
-    if [[ -z ${LAST_TARN:-} ]]; then
-        git archive "$last_release" | unpack
-        build last
-    fi
-    export EARLIER_TARN=${EARLIER_TARN:-$work/earlier} LAST_TARN=${LAST_TARN:-$work/last}
+    require_release EARLIER_TARN "$earlier_release"
+    require_release OUTDATED_TARN "$outdated_release"
+    require_release LAST_TARN "$last_release"
 }

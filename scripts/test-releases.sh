@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs this build beside the last release of level 0 and the last of all, and beside a likeness of the next one. It builds them, unless
-# EARLIER_TARN and LAST_TARN name the releases' programs. Real mounts need root, or sudo.
+# Runs this build beside the last release of each level, and beside a likeness of the next one. It builds them, unless
+# EARLIER_TARN, OUTDATED_TARN and LAST_TARN name the releases' programs. Real mounts need root, or sudo.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/isolate.sh
@@ -32,9 +32,9 @@ amend coordination/src/steward/relay.rs 's/ToSteward::RaiseLevel/ToSteward::Nove
 build next
 
 cargo build --locked --release
-for earlier in "$EARLIER_TARN" "$LAST_TARN"; do
+for earlier in "$EARLIER_TARN" "$OUTDATED_TARN"; do
     isolate 20m env EARLIER_TARN="$earlier" \
         tests/reproducers/run target/release/tarn tests/reproducers/{upgrade,upgrade_forks,upgrade_beside}.py
 done
 isolate 20m env NEXT_TARN="$work/next" \
-    tests/reproducers/run target/release/tarn tests/reproducers/{last_release,next_release}.py
+    tests/reproducers/run target/release/tarn tests/reproducers/{outdated_release,last_release,next_release}.py

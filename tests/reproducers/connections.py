@@ -1,4 +1,5 @@
 """A connection to a SQLite database, in a process of its own."""
+import contextlib
 import json
 import os
 import signal
@@ -64,5 +65,7 @@ class Connection:
 
     def kill(self):
         self.is_killed = True
-        if self.process.poll() is None:
-            os.killpg(self.process.pid, signal.SIGKILL)
+        # Another thread may reap it meanwhile.
+        with contextlib.suppress(ProcessLookupError):
+            if self.process.poll() is None:
+                os.killpg(self.process.pid, signal.SIGKILL)

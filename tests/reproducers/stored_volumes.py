@@ -84,6 +84,12 @@ def run(rig):
             fill(fork := rig.mount(f"{ending}-fork", url=f"{url}-fork"), "forked")
             trees[f"{url}-fork"] = describe(fork)
             names.append(fork.name)
+        if has("merge"):
+            (fork / "merged").write_text("first")
+            tarn("merge", f"{url}-fork", a)
+            # Only the record of that merge shows that this is no conflict.
+            (fork / "merged").write_text("second")
+            trees[f"{url}-fork"] = describe(fork)
         fill(a, "third"), fill(b, "fourth")
         trees[url] = describe(a)
         end(*names)

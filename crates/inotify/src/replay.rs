@@ -106,7 +106,9 @@ impl Replay {
         if !self.waiters.are_served.load(SeqCst) {
             return Err(Errno(libc::EROFS));
         }
-        self.filesystem.changes.gather().await?;
+        if !self.filesystem.changes.gather().await? {
+            return Err(Errno(libc::EPROTONOSUPPORT));
+        }
         self.waiters.add().await.map_err(|_| Io(Cause::Machine))
     }
 

@@ -25,7 +25,7 @@ const HEARTBEAT: Heartbeat = Heartbeat {
 
 pub(super) const LEVELS: Levels = Levels { lowest: Level(1), highest: Level(2) };
 const QUESTION: Question =
-    Question { asker: WRITER, holder: WriterId(4), ino: Some(INO), number: 5 };
+    Question { asker: WRITER, holder: WriterId(4), ino: INO, number: 5, is_for_all: None };
 
 fn keys(ino: u64) -> KeyRange {
     Key::all_of(Ino(ino))
@@ -173,6 +173,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Saved(QUESTION, true),
         ToSteward::Expulsion(Expulsion { address: "here".into(), before: WRITER }),
         ToSteward::KeptFor { link: 6, ticket: 7 },
+        ToSteward::Save(Question { is_for_all: Some(true), ..QUESTION }),
         ToSteward::HasWatches(true),
         ToSteward::Previews(vec![loose().remove(0).batch]),
     ]

@@ -46,41 +46,44 @@ impl Mount {
         ino: Ino,
         holders: &[Holder],
     ) -> Result<(), Unavailable> {
-        self.ask_all(patience, Some(ino), holders).await
+        self.ask_all(patience, Some(ino), holders).await.map(drop)
     }
 
     /// Returns once this mount's view has every change that has returned on any mount, unless that is lost, and its feeds
     /// have either been given those or ended. It fails as [`Self::have_saved`] does.
-    pub async fn gather(&self) -> Result<(), Unavailable> {
+    ///
+    /// It gives false if that leaves out some mounts, since they or the steward are of release 0.2.0. Those send no previews.
+    pub async fn gather(&self) -> Result<bool, Unavailable> {
         self.transact(|_| Ok::<_, Unavailable>(())).await?;
         let members =
             || BTreeSet::from_iter(self.shared.state.read().roster.members.iter().map(|it| it.0));
         let (mut asked, mut is_first) = (members(), true);
         loop {
             let holders = asked.iter().map(|&writer| Holder { writer, is_needed: false });
-            self.ask_all(QUESTION, None, &Vec::from_iter(holders)).await?;
+            let is_whole = self.ask_all(QUESTION, None, &Vec::from_iter(holders)).await?;
             // The others store the copies of one that has gone. And the first roster may have been on its way.
             let present = members();
             if asked.is_subset(&present) && (!is_first || asked == present) {
-                return Ok(());
+                return Ok(is_whole);
             }
             (asked, is_first) = (present, false);
         }
     }
 
+    /// With no `ino`, it asks for all their batches. Returns whether each has understood.
     async fn ask_all(
         &self,
         patience: Duration,
         ino: Option<Ino>,
         holders: &[Holder],
-    ) -> Result<(), Unavailable> {
+    ) -> Result<bool, Unavailable> {
         let _waiting = self.shared.waiting();
         let ask = |holder: &Holder| self.ask(*holder, holders, ino, patience);
         let answers = pin!(try_join_all(holders.iter().map(ask)));
         tokio::select! {
             biased;
             () = self.shared.caller_killed() => Err(Unavailable::Unreachable),
-            answers = self.shared.await_patiently(answers) => answers?.map(drop),
+            answers = self.shared.await_patiently(answers) => Ok(!answers??.contains(&false)),
             () = self.shared.deadline_after_outage() => Err(Unavailable::Unreachable),
         }
     }
@@ -92,7 +95,7 @@ impl Mount {
         all: &[Holder],
         ino: Option<Ino>,
         patience: Duration,
-    ) -> Result<(), Unavailable> {
+    ) -> Result<bool, Unavailable> {
         let Holder { writer: holder, is_needed } = holder;
         let (shared, (answered, mut answer)) = (&self.shared, oneshot::channel());
         let number = shared.setup.host.random();
@@ -112,16 +115,20 @@ impl Mount {
             // The call waits for that one anyway, and so may this holder, if both have the file mapped.
             let is_counted = is_live && !is_any_away;
             if !(is_live || is_listed && is_needed) {
-                return Ok(());
+                return Ok(true);
             } else if is_counted && unanswered_for >= patience {
                 // The caller's kernel holds locks, and that mount's commit may be waiting for the like.
                 tracing::warn!(%holder, ?ino, "another mount is slow to save: try again");
                 return Err(Unavailable::Unreachable);
             }
-            let question = Question { asker, holder, ino, number };
+            let is_for_all = ino.is_none().then_some(true);
+            let question =
+                Question { asker, holder, ino: ino.unwrap_or(Ino::ROOT), number, is_for_all };
             shared.with_state(|state| state.send(&ToSteward::Save(question)));
             match timeout(HICCUP, &mut answer).await {
-                Ok(Ok(is_saved)) if is_saved || !is_needed => return Ok(()),
+                Ok(Ok((heard, is_saved))) if is_saved || !is_needed => {
+                    return Ok(heard.is_for_all == is_for_all);
+                }
                 Ok(_) => {
                     tracing::warn!(%holder, ?ino, "another mount cannot save its writes");
                     return Err(Unavailable::Unreachable);
@@ -140,15 +147,15 @@ impl Shared {
 
     pub(super) fn hear_answer(&self, question: Question, is_saved: bool) {
         let answered = self.in_use.questions.lock().remove(&question.number);
-        answered.map(|answered| answered.send(is_saved));
+        answered.map(|answered| answered.send((question, is_saved)));
     }
 
     async fn answer(self: Arc<Self>, question: Question) {
-        let is_saved = match (question.ino, self.in_use.save.get()) {
-            (None, _) => self.store_all().await.is_ok(),
-            (Some(ino), Some(save)) if !self.in_use.is_inheriting() => save(ino).await,
+        let is_saved = match self.in_use.save.get() {
+            _ if question.is_for_all == Some(true) => self.store_all().await.is_ok(),
+            Some(save) if !self.in_use.is_inheriting() => save(question.ino).await,
             // An heir cannot yet tell what its kernel has, and is asked again.
-            (Some(_), _) => return,
+            _ => return,
         };
         self.with_state(|state| state.send(&ToSteward::Saved(question, is_saved)));
     }

@@ -89,7 +89,8 @@ impl Changes {
     }
 
     /// Returns once every change that has returned on any mount is in each [`Feed`] that goes on, and in each new [`EntryTable`].
-    pub async fn gather(&self) -> crate::Result<()> {
+    /// It gives false if that leaves out some, since release 0.2.0 has the volume mounted. None of those has been previewed.
+    pub async fn gather(&self) -> crate::Result<bool> {
         Ok(self.context.mount.gather().await?)
     }
 

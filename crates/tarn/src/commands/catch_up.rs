@@ -27,7 +27,11 @@ pub(crate) fn run(Args { dir }: Args) -> Result<(), Failure> {
     let failure = |error: std::io::Error| match error.raw_os_error() {
         Some(libc::ENOTTY) if count_losses(&directory).is_ok() => {
             Failure::new("the mount's daemon is of an earlier release")
-                .hint("Mount it again with this one.")
+                .hint("Run `tarn upgrade` for it.")
+        }
+        Some(libc::EPROTONOSUPPORT) => {
+            Failure::new("another mount of the volume is of an earlier release")
+                .hint("`tarn level URL` shows which. Run `tarn upgrade` for it.")
         }
         Some(libc::ENOTTY | libc::EINVAL | libc::ENOSYS) => not_in_a_mount(&dir),
         Some(libc::EROFS) => Failure::new("a read-only mount raises no events for other mounts")

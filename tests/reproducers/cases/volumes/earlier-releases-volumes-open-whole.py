@@ -1,4 +1,7 @@
-"""The volumes that earlier releases left, paused or crashed, open whole, with their forks, snapshots and points. Their first writable mount raises them."""
+"""The volumes that earlier releases left, paused or crashed, open whole, with their forks, snapshots, points and records of merges.
+
+Their first writable mount leaves them at level 2.
+"""
 import json
 import os
 import tarfile
@@ -34,16 +37,18 @@ def run(rig):
             tarn("fsck", url, "--data")
             for it in past:
                 check_read_only(it, "as it was left")
-            if "paused" in url:
+            if "paused" in url and earlier == 2:
+                check_read_only(url, "as it was left")
+            elif "paused" in url:
                 check_read_only(url, "with read-only keys", {"AWS_ACCESS_KEY_ID": "reader"})
                 os.mkdir(point := rig.home / f"{name_of(release, url)}-refused")
                 refusal = rig.tarn("mount", url, point, "--read-only", "--cache-size", "0", env=env).stderr
                 rig.expect("--raise 2" in refusal, f"{url} of {release}: a mount that could not lock was not refused: {refusal}")
-            rig.expect(level(url) == earlier < 2, f"reading {url} of {release} has changed its level")
+            rig.expect(level(url) == earlier and (earlier == 2) == (release == "e47d27c6"), f"reading {url} of {release} has changed its level")
 
             point = check_tree(url, "as it was left")
-            rig.expect(level(url) == 2, f"{url} of {release} was not raised")
-            fill(point, "later")
+            rig.expect(level(url) == 2, f"{url} of {release} is not at level 2")
+            fill(point, f"later-{point.name}")
             trees[url] = describe(point)
             rig.umount(point.name).check_returncode()
             tarn("gc", url)
@@ -51,8 +56,15 @@ def run(rig):
             for it in url, *past:
                 check_read_only(it, "after changes")
 
+        def check_merge(url):
+            point = check_tree(url, "before a merge")
+            # Both have appended to the log since.
+            tarn("merge", f"{url}-fork", point, "--exclude", "log")
+            rig.expect((point / "merged").read_text() == "second", f"{url} of {release}: a second merge has not arrived")
+
         with ThreadPoolExecutor() as pool:
             list(pool.map(check_volume, [url for url in trees if "@" not in url]))
+            list(pool.map(check_merge, [url for url in trees if f"{url}-fork" in trees and "merged" in trees[url]]))
 
     stores = {}
     for path in ARCHIVES.glob("*.tar.xz"):
@@ -63,7 +75,7 @@ def run(rig):
         stores[release] = trees, {"AWS_ENDPOINT_URL": rig.store(f"{release}/store", "--latency-ms", "2")}
         for url in trees:
             rig.host(name_of(release, url))
-    assert "8ceece68" in stores
+    assert {"8ceece68", "e47d27c6"} <= stores.keys()
     with ThreadPoolExecutor(len(stores)) as pool:
         list(pool.map(check_release, stores))
 
