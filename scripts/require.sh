@@ -30,6 +30,13 @@ require_python() {
     PATH=$PWD/.tools/python/bin:$PATH
 }
 
+# require_azurite: installs Microsoft's emulator of Azure Blob Storage into .tools/azurite if it is missing.
+require_azurite() {
+    require npm:npm openssl:openssl curl:curl
+    PATH=$PWD/.tools/azurite/node_modules/.bin:$PATH
+    command -v azurite-blob >/dev/null || npm install --prefix .tools/azurite --no-audit --no-fund --ignore-scripts azurite@3.37.0
+}
+
 # require_for_tests: installs what scripts/check.sh and scripts/test.sh need.
 require_for_tests() {
     require cc:build-essential make:make fusermount3:fuse3 unshare:util-linux \

@@ -18,6 +18,7 @@ for part in "${parts[@]}"; do
     open) # The reproducers that are expected to fail, of which none may break, and the long ones.
         cargo build --locked --release
         require /usr/lib/postgresql:postgresql runc:runc jq:jq
+        require_azurite
         require_releases
         isolate 90m tests/reproducers/run --only listed target/release/tarn
         ;;

@@ -26,8 +26,8 @@ install_moto() {
 }
 
 install_azurite() {
-    require npm:npm openssl:openssl nft:nftables make:make git:git
-    command -v azurite-blob >/dev/null || npm install --prefix .tools/azurite --no-audit --no-fund --ignore-scripts azurite@3.37.0
+    require nft:nftables make:make git:git
+    require_azurite
     cargo build --locked --release -p tarn -p tarn-bench -p tarn-checker
 }
 

@@ -89,6 +89,7 @@ def share(releases, first, second, name):
             rig.expect("locking protocol" in str(error), f"{name}: the second mount of a database got {error}")
         writer.close()
         fill(here, here.name)
+        files["log"] += f"{here.name}\n".encode()
         rig.expect(watches.hears(here.name), f"{name}: no event came on {there.name}")
         os.close(watches.descriptor)
     releases.expect_refusal("of an earlier release", releases.this, "catch-up", points[0])

@@ -1,12 +1,14 @@
 //! From the user's Azure settings to a client of Azure Blob Storage.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use object_store::RetryConfig;
 use object_store::azure::{AzureCredential, MicrosoftAzure, MicrosoftAzureBuilder};
 
 use crate::clock::Dates;
-use crate::http_client::is_yes;
+use crate::credentials::{Credentials, Tokens};
+use crate::http_client::{Roots, is_yes};
 use crate::rejection::root_cause;
 use crate::replacement::{Provider, Replacement};
 use crate::transport::Connector;
@@ -38,10 +40,11 @@ const IDENTITY: &[&[&str]] = &[
 ];
 
 /// The settings, each under the library's name.
+#[derive(Clone)]
 pub(crate) struct Settings(BTreeMap<&'static str, String>);
 
 impl Settings {
-    /// A variable outranks what the connection string says.
+    /// A variable outranks what the connection string says, and a secret outranks an identity, which may have more rights.
     pub(crate) fn among(variables: &BTreeMap<String, String>) -> Self {
         let connection = variables.get(CONNECTION_STRING).map_or("", String::as_str);
         let part = |name: &str| {
@@ -56,6 +59,10 @@ impl Settings {
         let mut settings = BTreeMap::from_iter(
             parts.iter().filter_map(|(names, name)| Some((names[0], part(name)?.to_owned()))),
         );
+        let is_secret = |name: &&str| SECRETS.concat().contains(name);
+        if variables.keys().any(|name| is_secret(&name.as_str())) {
+            settings.retain(|name, _| !is_secret(name));
+        }
         for names in [&[ACCOUNT, ENDPOINT, &[ALLOW_HTTP]], SECRETS, IDENTITY].concat() {
             settings.extend(
                 names
@@ -63,6 +70,9 @@ impl Settings {
                     .find_map(|name| variables.get(*name))
                     .map(|it| (names[0], it.trim().to_owned())),
             );
+        }
+        if settings.keys().any(is_secret) {
+            settings.retain(|name, _| IDENTITY.iter().all(|names| names[0] != *name));
         }
         if let Some(account) = settings.get(ACCOUNT[0]) {
             let usual = format!(
@@ -100,6 +110,7 @@ impl Settings {
         container: &str,
         dates: Dates,
         replacement: &Replacement<AzureCredential>,
+        credentials: Option<Arc<Credentials>>,
     ) -> Result<(MicrosoftAzure, String), String> {
         let endpoint = self
             .0
@@ -128,8 +139,11 @@ impl Settings {
         if let Some(secret) = self.secret()? {
             builder = builder.with_credentials(replacement.after(secret));
         }
+        if let Some(credentials) = credentials {
+            builder = builder.with_credentials(Arc::new(Tokens(credentials)));
+        }
         // Loading the system's roots takes up to 36 ms.
-        let roots = (is_plain && self.has_secret()).then(Vec::new);
+        let roots = is_plain.then(Vec::new);
         let client = builder
             .with_container_name(container)
             .with_http_connector(Connector::for_azure(roots, dates))
@@ -141,14 +155,21 @@ impl Settings {
 
     /// The key or the token that is among them, as the library reads it.
     pub(crate) fn secret(&self) -> Result<Option<Provider<AzureCredential>>, String> {
-        if !self.has_secret() {
-            return Ok(None);
-        }
         // It makes no request, and so needs no roots.
-        let connector = Connector::for_azure(Some(Vec::new()), Dates::default());
+        self.has_secret().then(|| self.provider(Some(Vec::new()))).transpose()
+    }
+
+    /// Where tokens come from, unless a secret is among the settings.
+    pub(crate) fn credentials(&self) -> Option<Credentials> {
+        (!self.has_secret()).then(|| Credentials::of_azure(self.clone()))
+    }
+
+    /// A new one has no token yet.
+    pub(crate) fn provider(&self, roots: Roots) -> Result<Provider<AzureCredential>, String> {
+        let connector = Connector::for_azure(roots, Dates::default());
         let client =
             self.builder().with_container_name("any").with_http_connector(connector).build();
-        Ok(Some(client.map_err(|error| root_cause(&error))?.credentials().clone()))
+        Ok(client.map_err(|error| root_cause(&error))?.credentials().clone())
     }
 
     fn builder(&self) -> MicrosoftAzureBuilder {
@@ -171,7 +192,7 @@ mod tests {
     fn endpoint(variables: &[(&str, &str)]) -> Result<String, String> {
         let variables = variables.iter().map(|(name, value)| (name.to_string(), value.to_string()));
         Ok(Settings::among(&variables.collect())
-            .client("c", Dates::default(), &Replacement::default())?
+            .client("c", Dates::default(), &Replacement::default(), None)?
             .1)
     }
 
@@ -194,5 +215,24 @@ mod tests {
             assert!(why.starts_with("the endpoint") && !why.contains("secret"), "{why}");
         }
         assert!(endpoint(&[key]).unwrap_err().contains("AZURE_STORAGE_ACCOUNT"));
+    }
+
+    #[tokio::test]
+    async fn a_signature_gives_way_to_no_identity_and_no_connection_strings_key() {
+        let variables = [
+            (SAS[0], "sig=reader"),
+            (
+                CONNECTION_STRING,
+                "AccountName=acme;AccountKey=c2VjcmV0;BlobEndpoint=https://127.0.0.1:1",
+            ),
+            ("AZURE_TENANT_ID", "tenant"),
+            ("AZURE_CLIENT_ID", "writer"),
+            ("AZURE_CLIENT_SECRET", "secret"),
+            ("AZURE_AUTHORITY_HOST", "https://127.0.0.1:1"),
+        ];
+        let settings =
+            Settings::among(&variables.map(|(name, value)| (name.into(), value.into())).into());
+        let found = settings.secret().unwrap().unwrap().get_credential().await.unwrap();
+        assert_eq!(*found, AzureCredential::SASToken(vec![("sig".into(), "reader".into())]));
     }
 }

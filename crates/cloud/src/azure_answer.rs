@@ -115,12 +115,14 @@ impl Question {
 }
 
 /// The first deletion in the reply to a batch that has left its blob, as a status and the rest of the reply.
+/// Those that were only throttled are left for the library to report one by one, so that no other is sent again.
 pub(crate) fn failure_in_batch(body: &[u8]) -> Option<(StatusCode, &str)> {
     str::from_utf8(body).ok()?.split("\nHTTP/1.1 ").skip(1).find_map(|part| {
         let status: StatusCode = part.get(..3)?.parse().ok()?;
         let is_gone =
             status.is_success() || status == StatusCode::NOT_FOUND && part.contains("BlobNotFound");
-        (!is_gone).then_some((status, part))
+        let is_throttled = status == StatusCode::SERVICE_UNAVAILABLE && part.contains("ServerBusy");
+        (!is_gone && !is_throttled).then_some((status, part))
     })
 }
 
@@ -170,5 +172,8 @@ mod tests {
         );
         assert!(failure_in_batch(batch.as_bytes()).is_none());
         assert_eq!(failure_in_batch(batch.replace("202", "503").as_bytes()).unwrap().0, 503);
+        assert!(
+            failure_in_batch(batch.replace("202 Accepted", "503 ServerBusy").as_bytes()).is_none()
+        );
     }
 }

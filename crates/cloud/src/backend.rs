@@ -33,6 +33,9 @@ use crate::{ConfigError, Service, StoreConfig, VolumeUrl, answer, config};
 /// The MD5 digest of no bytes.
 const E_TAG_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
 
+/// Azurite gives a malformed reply if it is asked for just the first byte of an empty blob.
+const FIRST_BYTES: Range<u64> = 0..2;
+
 const ONE_CIPHER: &str = "a directory bucket takes only AES256 or its own KMS key, which \
      TARN_LOG_SERVER_SIDE_ENCRYPTION and TARN_LOG_SSE_KMS_KEY_ID choose for a fast log";
 
@@ -92,9 +95,10 @@ impl CloudBackend {
 
     fn in_azure(container: &str, config: &StoreConfig) -> Result<Self, ConfigError> {
         let dates = Dates::default();
-        let (client, endpoint) = config
-            .azure()
-            .client(container, dates.clone(), &config.replacements.azure)
+        let settings = config.azure();
+        let credentials = settings.credentials().map(Arc::new);
+        let (client, endpoint) = settings
+            .client(container, dates.clone(), &config.replacements.azure, credentials.clone())
             .map_err(ConfigError::Azure)?;
         Ok(Self {
             service: Service::Azure,
@@ -106,7 +110,7 @@ impl CloudBackend {
             is_bucket_known: Arc::new(AtomicBool::new(true)),
             dates,
             lease: OnceLock::new(),
-            credentials: None,
+            credentials,
             endpoint,
             config: Arc::new(config.clone()),
             bucket: container.to_owned(),
@@ -244,9 +248,9 @@ impl CloudBackend {
         listed.strip_prefix(&self.prefix).filter(|_| is_path)
     }
 
-    /// S3 has no empty ranges, so this reads one byte or none, and keeps only the description.
+    /// S3 has no empty ranges, so this reads two bytes at most, and keeps only the description.
     async fn get_nothing(&self, path: &Path) -> Result<Object, RequestError> {
-        let mut result = self.get_range(path, Some(0..1)).await;
+        let mut result = self.get_range(path, Some(FIRST_BYTES)).await;
         if result.as_ref().is_err_and(is_past_the_end) {
             result = self.get_range(path, None).await;
         }
@@ -257,7 +261,7 @@ impl CloudBackend {
     /// An empty object is a seal, and has no checksum to tell it from a reply that has lost its
     /// body. But only an empty object has no first byte.
     async fn confirm_emptiness(&self, path: &Path) -> Result<(), RequestError> {
-        match self.get_range(path, Some(0..1)).await {
+        match self.get_range(path, Some(FIRST_BYTES)).await {
             Err(error) if is_past_the_end(&error) => Ok(()),
             Err(error) => Err(self.classify(error)),
             Ok(_) => Err(RequestError::Unknown("the reply lacks the object's bytes".into())),
@@ -385,13 +389,13 @@ impl Backend for CloudBackend {
     }
 
     fn encrypt_with(&self, cipher: &Cipher) -> Result<(), RequestError> {
+        // Azure encrypts by the account's or the container's own settings. It may hold the log of a volume in S3.
+        let Some(builder) = &self.builder else { return Ok(()) };
         let mut writer = self.writer.lock();
         if writer.as_ref().is_none_or(|(current, _)| current != cipher) {
             let refused = |why: String| {
                 RequestError::Refused(format!("the volume is encrypted with {cipher}: {why}"))
             };
-            let builder =
-                self.builder.as_ref().ok_or_else(|| refused("only S3 has that".into()))?;
             let client =
                 config::client(builder, Some(cipher)).map_err(|it| refused(it.to_string()))?;
             *writer = Some((cipher.clone(), Arc::new(client)));

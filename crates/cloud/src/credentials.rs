@@ -1,5 +1,5 @@
 //! Keys that are not in the environment: profiles, `credential_process`, SSO, assumed roles, web
-//! identity, and the roles of containers and instances.
+//! identity, and the roles of containers and instances. Also the tokens of Azure's identities.
 //!
 //! They are renewed in the background long before they expire, because a lease renewal cannot
 //! afford to wait for a token service.
@@ -12,11 +12,14 @@ use std::time::{Duration, SystemTime};
 
 pub(crate) use self::source::{KEYS_FROM_PROFILE, are_keys_from_profile};
 use self::source::{NO_SOURCE, Sources};
+use crate::azure::Settings;
 use crate::http_client::{PlainClient, Roots};
-use crate::rejection::NoCredentials;
+use crate::rejection::{NoCredentials, NoToken};
+use crate::replacement::Provider;
 use async_trait::async_trait;
 use bytes::Bytes;
 use object_store::aws::AwsCredential;
+use object_store::azure::AzureCredential;
 use object_store::client::HttpService;
 use object_store::{ClientOptions, CredentialProvider};
 use reqsign_command_execute_tokio::TokioCommandExecute;
@@ -31,11 +34,33 @@ const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// For as long as the store takes the old keys.
 const RENEWAL_INTERVAL_FAILING: Duration = Duration::from_secs(10);
-/// Keys in a file state no expiry, but may be rotated there.
+/// Keys in a file state no expiry, but may be rotated there. Nor does the library say when a token of Azure's ends, but it
+/// asks for another only in the last five minutes.
 const RENEWAL_INTERVAL_UNDATED: Duration = Duration::from_secs(60);
 
 /// Nothing until the first fetch has ended.
-type Latest = Option<Result<Arc<AwsCredential>, NoCredentials>>;
+type Latest = Option<Result<Keys, Lack>>;
+
+/// What signs a request.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Keys {
+    Aws(Arc<AwsCredential>),
+    Azure(Arc<AzureCredential>),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+enum Lack {
+    #[error("{0}")]
+    Aws(#[from] NoCredentials),
+    #[error("{0}")]
+    Azure(#[from] NoToken),
+}
+
+#[derive(Clone)]
+enum Origin {
+    Aws(Context),
+    Azure(Settings),
+}
 
 /// The access that the sources of credentials need, given these environment variables.
 pub(crate) fn context(
@@ -52,9 +77,8 @@ pub(crate) fn context(
         .with_crypto(RustCryptoProvider)
 }
 
-#[derive(Debug)]
 pub(crate) struct Credentials {
-    context: Context,
+    origin: Origin,
     /// Set on first use, which is the first time that we are sure to be inside a runtime.
     latest: OnceLock<watch::Receiver<Latest>>,
     doubted: Arc<Notify>,
@@ -62,7 +86,11 @@ pub(crate) struct Credentials {
 
 impl Credentials {
     pub(crate) fn new(context: Context) -> Self {
-        Self { context, latest: OnceLock::new(), doubted: Arc::default() }
+        Self { origin: Origin::Aws(context), latest: OnceLock::new(), doubted: Arc::default() }
+    }
+
+    pub(crate) fn of_azure(settings: Settings) -> Self {
+        Self { origin: Origin::Azure(settings), latest: OnceLock::new(), doubted: Arc::default() }
     }
 
     /// Brings the next renewal forward, since the store no longer takes these keys.
@@ -71,12 +99,12 @@ impl Credentials {
     }
 
     /// The keys that a request would be signed with now, if any have come.
-    pub(crate) fn current(&self) -> Option<Arc<AwsCredential>> {
+    pub(crate) fn current(&self) -> Option<Keys> {
         self.latest.get()?.borrow().clone()?.ok()
     }
 
     /// Whether there are other keys than the `disowned` ones, once their source has been asked again.
-    pub(crate) async fn have_outlived(&self, disowned: Option<Arc<AwsCredential>>) -> bool {
+    pub(crate) async fn have_outlived(&self, disowned: Option<Keys>) -> bool {
         let Some(mut latest) = self.latest.get().cloned() else { return false };
         latest.mark_unchanged();
         // A first request is signed with the first keys to come.
@@ -90,14 +118,29 @@ impl Credentials {
 
     fn start(&self) -> watch::Receiver<Latest> {
         let (latest, receiver) = watch::channel(None);
-        let (context, doubted) = (self.context.clone(), self.doubted.clone());
+        let (origin, doubted) = (self.origin.clone(), self.doubted.clone());
         tokio::spawn(async move {
             tokio::select! {
-                () = keep_fresh(&context, &latest, &doubted) => {}
+                () = keep_fresh(&origin, &latest, &doubted) => {}
                 () = latest.closed() => {}
             }
         });
         receiver
+    }
+
+    async fn keys(&self) -> object_store::Result<Keys> {
+        let mut latest = self.latest.get_or_init(|| self.start()).clone();
+        let found = latest.wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
+        found
+            .unwrap_or_else(|| Err(NoCredentials("the process is stopping".to_owned()).into()))
+            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })
+    }
+}
+
+/// It holds secrets.
+impl std::fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Credentials")
     }
 }
 
@@ -106,20 +149,37 @@ impl CredentialProvider for Credentials {
     type Credential = AwsCredential;
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let mut latest = self.latest.get_or_init(|| self.start()).clone();
-        let found = latest.wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
-        found
-            .unwrap_or_else(|| Err(NoCredentials("the process is stopping".to_owned())))
-            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })
+        let Keys::Aws(keys) = self.keys().await? else { unreachable!("a client of S3 has AWS's") };
+        Ok(keys)
     }
 }
 
-async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: &Notify) {
-    let mut sources = Sources::new(context);
+/// The same for a client of Azure.
+#[derive(Debug)]
+pub(crate) struct Tokens(pub(crate) Arc<Credentials>);
+
+#[async_trait]
+impl CredentialProvider for Tokens {
+    type Credential = AzureCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AzureCredential>> {
+        let Keys::Azure(token) = self.0.keys().await? else { unreachable!("they are Azure's") };
+        Ok(token)
+    }
+}
+
+async fn keep_fresh(origin: &Origin, latest: &watch::Sender<Latest>, doubted: &Notify) {
+    let (mut sources, mut tokens) = (None, None);
     loop {
-        let renew_after = match fetch(&mut sources, context).await {
+        let fetched = match origin {
+            Origin::Aws(context) => {
+                fetch(sources.get_or_insert_with(|| Sources::new(context)), context).await
+            }
+            Origin::Azure(settings) => fetch_token(&mut tokens, settings).await,
+        };
+        let renew_after = match fetched {
             Ok((keys, renew_after)) => {
-                latest.send_replace(Some(Ok(Arc::new(keys))));
+                latest.send_replace(Some(Ok(keys)));
                 renew_after
             }
             Err(error) if matches!(*latest.borrow(), Some(Ok(_))) => {
@@ -134,15 +194,30 @@ async fn keep_fresh(context: &Context, latest: &watch::Sender<Latest>, doubted: 
             }
         };
         sleep(RENEWAL_INTERVAL_MIN).await;
-        let _ = timeout(renew_after.saturating_sub(RENEWAL_INTERVAL_MIN), doubted.notified()).await;
+        let doubt = timeout(renew_after.saturating_sub(RENEWAL_INTERVAL_MIN), doubted.notified());
+        if doubt.await.is_ok() {
+            // The library would give the same token until it had expired by a clock that stops while the machine sleeps.
+            tokens = None;
+        }
     }
 }
 
+/// Gives a token, and how long to wait before asking again. The `provider` keeps the last one.
+async fn fetch_token(
+    provider: &mut Option<Provider<AzureCredential>>,
+    settings: &Settings,
+) -> Result<(Keys, Duration), Lack> {
+    let provider = match provider {
+        Some(provider) => provider,
+        None => provider
+            .insert(settings.provider(None).map_err(|why| NoToken { is_refusal: true, why })?),
+    };
+    let token = provider.get_credential().await.map_err(|error| NoToken::behind(&error))?;
+    Ok((Keys::Azure(token), RENEWAL_INTERVAL_UNDATED))
+}
+
 /// Gives keys, and how long to wait before fetching the next ones.
-async fn fetch(
-    sources: &mut Sources,
-    context: &Context,
-) -> Result<(AwsCredential, Duration), NoCredentials> {
+async fn fetch(sources: &mut Sources, context: &Context) -> Result<(Keys, Duration), Lack> {
     let context = context.clone().with_file_read(Files::default());
     let found = match timeout(FETCH_DEADLINE, sources.ask(&context)).await {
         Ok(Ok(Some(found))) => Ok(found),
@@ -159,7 +234,7 @@ async fn fetch(
         secret_key: found.secret_access_key,
         token: found.session_token,
     };
-    Ok((keys, renew_after))
+    Ok((Keys::Aws(keys.into()), renew_after))
 }
 
 /// Reads each file once, so that a choice and what follows from it agree. It needs no runtime, so that a profile can be

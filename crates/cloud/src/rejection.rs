@@ -11,11 +11,19 @@ use tarn_store::RequestError;
 pub(crate) struct NoCredentials(pub(crate) String);
 
 /// One of Azure's sources of tokens has given none.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("no Azure credentials: {why}")]
 pub(crate) struct NoToken {
     pub(crate) is_refusal: bool,
     pub(crate) why: String,
+}
+
+impl NoToken {
+    /// What is behind an `error` of the library's source.
+    pub(crate) fn behind(error: &object_store::Error) -> Self {
+        let found = causes(error).find_map(|cause| cause.downcast_ref::<Self>()).cloned();
+        found.unwrap_or_else(|| Self { is_refusal: false, why: root_cause(error) })
+    }
 }
 
 /// What Amazon's services call throttling, with whatever status. S3 passes on those of its key service.
@@ -152,7 +160,8 @@ pub(crate) fn classify(error: &object_store::Error, bucket: &str) -> RequestErro
     if root.contains("(code: AccessDenied)") {
         return RequestError::Refused(root);
     }
-    if THROTTLING.iter().any(|code| root.ends_with(&format!("(code: {code})"))) {
+    // Of Azure's it gives the status, and sees only those that were throttled.
+    if THROTTLING.iter().chain(&["503"]).any(|code| root.ends_with(&format!("(code: {code})"))) {
         return RequestError::Throttled;
     }
     if root.contains("UnknownIssuer") {

@@ -36,7 +36,7 @@ const SESSION_DOUBLINGS_MAX: u32 = 4;
 /// path to it, and read `key/` as `key`.
 const EMPTY_PAGE: &str = "<ListBucketResult></ListBucketResult>";
 const EMPTY_AZURE_PAGE: &str = "<EnumerationResults><Blobs></Blobs></EnumerationResults>";
-/// The library holds a lock while it asks for one of Azure's tokens too. Off a cloud, nothing answers at the instance metadata address.
+/// For one of Azure's tokens. Off a cloud, nothing answers at the instance metadata address.
 const TOKEN_DEADLINE: Duration = Duration::from_secs(3);
 
 /// How long before a response its object was written, by the store's clock.

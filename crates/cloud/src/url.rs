@@ -79,6 +79,19 @@ impl FromStr for VolumeUrl {
         if volume.contains(char::is_control) {
             return Err(UrlError("a volume's name may not hold control characters"));
         }
+        // Azure stores a backslash as a slash, may drop such a dot, and lists the others encoded. No listing would show the objects.
+        // What follows an `@` may be a snapshot's name, which is stored with a suffix.
+        let ends_in_dot = |part: &str| part.ends_with('.');
+        let stored =
+            volume.rsplit_once('@').filter(|it| !it.1.contains('/')).map_or(volume, |it| it.0);
+        if service == Service::Azure
+            && (volume.contains(['\\', '\u{fffe}', '\u{ffff}'])
+                || stored.split('/').any(ends_in_dot))
+        {
+            return Err(UrlError(
+                "Azure would change a name that has a backslash, U+FFFE or U+FFFF, or a part that ends in a dot",
+            ));
+        }
         Ok(Self { service, bucket: bucket.to_owned(), volume: volume.to_owned() })
     }
 }
@@ -142,5 +155,19 @@ mod tests {
             assert!(format!("s3://{path}").parse::<VolumeUrl>().is_err(), "{path}");
         }
         assert!("gs://b/v".parse::<VolumeUrl>().unwrap_err().0.contains("not supported"));
+    }
+
+    #[test]
+    fn names_that_azure_would_change_are_refused_there() {
+        let is_valid = |url: String| url.parse::<VolumeUrl>().is_ok();
+        for name in [r"CORP\alice", "v.", "team./v", "a@b./v", "v.@first", "v\u{ffff}"] {
+            assert!(
+                is_valid(format!("s3://b/{name}")) && !is_valid(format!("az://c/{name}")),
+                "{name}"
+            );
+        }
+        assert!(
+            ["v.1", "a@b.c/v", "v@first."].iter().all(|name| is_valid(format!("az://c/{name}")))
+        );
     }
 }

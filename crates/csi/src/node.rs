@@ -100,7 +100,8 @@ fn publish(agent: &Agent, calls: &Calls, asked: NodePublishVolumeRequest) -> Res
     if mount_at(directory)?.is_some_and(|entry| entry.may_be_of(&url)) {
         agent.give_keys(directory, variables).map_err(status)?;
     }
-    let is_read_only = is_read_only || url.contains('@');
+    // A prefix may have an `@` too, but no snapshot's name has a slash.
+    let is_read_only = is_read_only || url.rsplit_once('@').is_some_and(|it| !it.1.contains('/'));
     match unless(Code::NotFound, inspect(&url, directory))? {
         Some(found) if found.f_flag.contains(StatVfsMountFlags::RDONLY) == is_read_only => Ok(()),
         _ => Err(Status::already_exists(format!("{directory:?} has a different mount"))),

@@ -23,7 +23,11 @@ pub(crate) fn take(tarn: &Tarn, volume: String, name: &str) -> Result<Snapshot, 
     };
     let (snapshot_id, mut found) = (format!("{volume}@{name}"), attempt()?);
     if found.as_ref().is_some_and(|it| it.state == "unfinished") {
-        delete(tarn, &snapshot_id)?;
+        // Another controller may have finished it since.
+        unless(
+            Code::AlreadyExists,
+            tarn.run(&["snapshot", &volume, name, "--delete", "--if-unfinished"]),
+        )?;
         found = attempt()?;
     }
     let Some(Listed { taken_at, .. }) = found.filter(|it| it.state == "complete") else {

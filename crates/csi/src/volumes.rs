@@ -108,8 +108,13 @@ impl Order {
             _ if found.parent.as_deref() != parent => {
                 return Err(differs("a volume of another source"));
             }
-            // Nobody has been told of it, so it holds nothing.
-            "unfinished" => return destroy(tarn, url).and_then(|()| self.make(tarn)),
+            // Nobody has been told of it, so it holds nothing, unless another controller has finished it since.
+            "unfinished" => {
+                let destroyed = tarn.run(&["destroy", url, "--yes", "--if-unfinished"]);
+                if unless(Code::AlreadyExists, destroyed)?.is_some() {
+                    return self.make(tarn);
+                }
+            }
             _ => {}
         }
         let found = space(tarn, url, None)?;

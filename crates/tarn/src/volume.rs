@@ -136,10 +136,13 @@ impl Volume {
         let (host, endpoint) = (SystemHost::current(), backend.endpoint().to_owned());
         let volume_url = url.to_string();
         let connect = move |url: &str| connect_to_relative(&backend, url);
-        // Azure encrypts by the account's or the container's own settings.
+        // Azure encrypts by the account's or the container's own settings, but the volume's log may be in S3.
         let encryption = match url.service() {
             Service::S3 => config.encryption()?,
-            Service::Azure => Encryption::default(),
+            Service::Azure => {
+                let Encryption { objects, log } = config.encryption()?;
+                Encryption { objects: None, log: log.or(objects) }
+            }
         };
         let store = Store::among_relatives(host.clone(), &volume_url, Arc::new(connect))?
             .with_keychain(keys::keychain()?)

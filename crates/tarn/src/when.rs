@@ -10,6 +10,29 @@ use tarn_format::Millis;
 pub(crate) const FORMS: &str = "A time is as in 2027-01-08T19:30:00Z, '10 minutes ago' or 2h. \
     '2027-01-08 19:30' and 19:30 are in this machine's time zone.";
 
+pub(crate) const ZONE_VARIABLE: &str = "TZ";
+
+/// This process's time zone, as [`ZONE_VARIABLE`] would give it to another. It is never the path of a file.
+pub(crate) fn own_zone() -> String {
+    let now = ZonedDateTime::now();
+    let named = now.time_zone().iana_name().map(str::to_owned);
+    [named, std::env::var(ZONE_VARIABLE).ok()]
+        .into_iter()
+        .flatten()
+        .find(|it| is_zone(it))
+        .unwrap_or_else(|| {
+            // POSIX counts westwards.
+            let west = -now.offset().seconds();
+            let (sign, seconds) = (if west < 0 { '-' } else { '+' }, west.abs());
+            format!("LOCAL{sign}{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
+        })
+}
+
+/// Whether `text` is the name of a zone that this machine knows, or spells one out as POSIX does.
+pub(crate) fn is_zone(text: &str) -> bool {
+    TimeZone::get(text).is_ok() || TimeZone::posix(text).is_ok()
+}
+
 /// The time of a point in RFC 3339. It is exact, so that it names that very point.
 pub(crate) fn show(time: Millis) -> String {
     let time = i64::try_from(time).ok().and_then(|it| Timestamp::from_millisecond(it).ok());

@@ -18,6 +18,20 @@ use crate::{SnapshotName, VolumeError, list_snapshots, open_snapshot, retire};
 /// the remains. However long this is paused, it cannot harm a later volume: see [`StandIn`].
 pub async fn destroy(store: Store) -> Result<Destroyed, VolumeError> {
     let stored = read_head(&store).await?;
+    destroy_as_found(store, stored).await
+}
+
+/// The same, but it refuses a volume or a snapshot that is finished, or that is finished while this is paused.
+pub async fn destroy_unfinished(store: Store) -> Result<Destroyed, VolumeError> {
+    let stored = read_head(&store).await?;
+    match stored.as_ref().map(|it| Head::decode(&it.bytes)) {
+        Some(Ok(_)) => Err(VolumeError::Exists),
+        _ => destroy_as_found(store, stored).await,
+    }
+}
+
+/// It changes nothing unless the head is still the one that was `stored`, or that was retired already.
+async fn destroy_as_found(store: Store, stored: Option<Object>) -> Result<Destroyed, VolumeError> {
     if let Some(stored) = &stored
         && let Ok(head) = Head::decode_in_any_phase(&stored.bytes)
         && (head.kinship.is_some() || head.log.is_some())

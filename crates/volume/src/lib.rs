@@ -54,7 +54,7 @@ pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
 pub use copy::{Copied, copy};
 pub use create::{Settings, create};
 pub use deletion::Destroyed;
-pub use destroy::{delete_snapshot, destroy, sweep_after};
+pub use destroy::{delete_snapshot, destroy, destroy_unfinished, sweep_after};
 pub use detach::{Detached, detach};
 pub use diff::{Change, Difference, Measure, diff};
 pub use error::VolumeError;

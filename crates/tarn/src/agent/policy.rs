@@ -13,6 +13,7 @@ use tarn_cloud::{
 
 use crate::access::Variables;
 use crate::failure::Failure;
+use crate::when::{ZONE_VARIABLE, is_zone};
 
 /// The user at the other end of the socket.
 #[derive(Clone, Copy)]
@@ -47,6 +48,11 @@ impl Policy {
         request: MountRequest,
     ) -> Result<MountRequest, Failure> {
         let directory = self.place(caller, &request.directory)?;
+        let zone = request.variables.get(ZONE_VARIABLE).cloned();
+        if zone.as_ref().is_some_and(|zone| !is_zone(zone)) {
+            return Err(Failure::new("the agent does not know that time zone")
+                .hint("Give a time with its offset, and set TZ=UTC."));
+        }
         if caller.is_root() {
             let is_azure =
                 request.url.parse().is_ok_and(|it: VolumeUrl| it.service() == Service::Azure);
@@ -61,7 +67,15 @@ impl Policy {
                 "only root may choose a mount's cache, files, addresses or threads",
             ));
         }
-        let variables = self.confine(caller, request.variables)?;
+        let mut given = request.variables;
+        // They are needed only if the volume's log is in Azure, and may well be set for other programs.
+        if !request.url.starts_with(Service::Azure.scheme())
+            && self.confine(caller, given.clone()).is_err()
+        {
+            given.retain(|name, _| !name.starts_with("AZURE_"));
+        }
+        let mut variables = self.confine(caller, given)?;
+        variables.extend(zone.map(|zone| (ZONE_VARIABLE.to_owned(), zone)));
         Ok(MountRequest { directory, variables, ..request })
     }
 

@@ -21,24 +21,30 @@ pub(crate) struct Args {
     /// Do not ask first
     #[arg(long)]
     yes: bool,
+    /// Refuse a volume that is finished. The CSI driver uses this, since its controllers can overlap
+    #[arg(long, hide = true)]
+    if_unfinished: bool,
     #[command(flatten)]
     format: Format,
 }
 
-pub(crate) fn run(Args { url, yes, format }: Args) -> Result<(), Failure> {
+pub(crate) fn run(Args { url, yes, if_unfinished, format }: Args) -> Result<(), Failure> {
     let confirmed = if yes {
         Ok(())
     } else {
         consent::ask(&format!("Delete {url} and all its files, for good?"))
     };
     confirmed
-        .and_then(|()| runtime::on_few_cores(destroy(&url, format)))
+        .and_then(|()| runtime::on_few_cores(destroy(&url, if_unfinished, format)))
         .map_err(|failure| failure.during(format!("cannot destroy {url}")))
 }
 
-async fn destroy(url: &VolumeUrl, format: Format) -> Result<(), Failure> {
-    let Destroyed { objects, bytes, dependants, has_left_pin, .. } =
-        tarn_volume::destroy(Volume::at(url)?.store).await?;
+async fn destroy(url: &VolumeUrl, if_unfinished: bool, format: Format) -> Result<(), Failure> {
+    let store = Volume::at(url)?.store;
+    let Destroyed { objects, bytes, dependants, has_left_pin, .. } = match if_unfinished {
+        true => tarn_volume::destroy_unfinished(store).await?,
+        false => tarn_volume::destroy(store).await?,
+    };
     let mut text =
         vec![format!("Destroyed {url}: {} objects, {}.", HumanCount(objects), HumanBytes(bytes))];
     if dependants > 0 {

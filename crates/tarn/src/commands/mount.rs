@@ -26,7 +26,7 @@ use serde_json::json;
 use tarn_api::Kind;
 use tarn_api::{Agent, MountRequest, RootOptions};
 use tarn_chunks::default_disk_bytes;
-use tarn_cloud::{KEY_VARIABLE, Service, StoreConfig, VolumeUrl};
+use tarn_cloud::{KEY_VARIABLE, StoreConfig, VolumeUrl};
 use tarn_estate::Estate;
 use tarn_format::{Head, tagged};
 use tarn_fs::{Filesystem, Options};
@@ -48,7 +48,7 @@ use crate::output::Format;
 use crate::pid_file::PidFile;
 use crate::succession::{self, Particulars, Succession, trial};
 use crate::volume::{MountedSnapshot, NetworkArgs, Volume};
-use crate::{idle, keys, metrics, runtime};
+use crate::{idle, keys, metrics, runtime, when};
 
 pub(super) const ROOT_CACHE_DIR: &str = "/var/cache/tarn";
 
@@ -178,8 +178,9 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
     } = *args;
     let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
     let mut variables = StoreConfig::from_env().into_variables();
-    // Those that are set for other programs would be refused.
-    variables.retain(|name, _| args.url.service() == Service::Azure || !name.starts_with("AZURE_"));
+    if [&args.url].into_iter().chain(&args.fork_of).any(|url| url.volume().contains('@')) {
+        variables.insert(when::ZONE_VARIABLE.to_owned(), when::own_zone());
+    }
     variables.extend(env::var("RUST_LOG").ok().map(|filter| ("RUST_LOG".to_owned(), filter)));
     variables.extend(keys::as_text()?.map(|keys| (KEY_VARIABLE.to_owned(), keys)));
     Ok(MountRequest {

@@ -30,15 +30,20 @@ pub(crate) struct Args {
     /// Delete the snapshot; its forks and its mounts live on
     #[arg(long)]
     delete: bool,
+    /// Refuse a snapshot that is finished. The CSI driver uses this, since its controllers can overlap
+    #[arg(long, hide = true, requires = "delete")]
+    if_unfinished: bool,
     #[command(flatten)]
     format: Format,
 }
 
-pub(crate) fn run(Args { url, name, delete: deletes, format, .. }: Args) -> Result<(), Failure> {
+pub(crate) fn run(
+    Args { url, name, delete: deletes, if_unfinished, format, .. }: Args,
+) -> Result<(), Failure> {
     let (action, outcome) = match &name {
         None => ("list the snapshots", runtime::on_few_cores(list(&url, format))),
         Some(name) if deletes => {
-            ("delete a snapshot", runtime::on_few_cores(delete(&url, name, format)))
+            ("delete a snapshot", runtime::on_few_cores(delete(&url, name, if_unfinished, format)))
         }
         Some(name) => ("take a snapshot", runtime::on_few_cores(take(&url, name, format))),
     };
@@ -53,9 +58,19 @@ async fn take(url: &VolumeUrl, name: &SnapshotName, format: Format) -> Result<()
     format.confirm(json, [format!("Took {url}@{name}.")])
 }
 
-async fn delete(url: &VolumeUrl, name: &SnapshotName, format: Format) -> Result<(), Failure> {
-    let Destroyed { dependants: forks, has_left_snapshot, .. } =
-        tarn_volume::delete_snapshot(Volume::at(url)?.store, name).await?;
+async fn delete(
+    url: &VolumeUrl,
+    name: &SnapshotName,
+    if_unfinished: bool,
+    format: Format,
+) -> Result<(), Failure> {
+    let store = Volume::at(url)?.store;
+    let Destroyed { dependants: forks, has_left_snapshot, .. } = match if_unfinished {
+        true => {
+            tarn_volume::destroy_unfinished(tarn_volume::open_snapshot(&store, name).await?).await?
+        }
+        false => tarn_volume::delete_snapshot(store, name).await?,
+    };
     let json = json!({
         "url": format!("{url}@{name}"),
         "dependants": forks,

@@ -1,29 +1,12 @@
-"""Azure throttles one in three of the deletions in each batch. `tarn destroy` sends them all again and again, and gives up after 30 s.
+"""`tarn destroy` succeeds while Azure throttles one in three of the deletions in each batch.
 
-Kind: broken-promise
-Promise: docs/architecture.md: a store's throttling costs only time. Azure counts, runs and answers each request in a batch by itself.
-Cause: `checked_for_azure` in crates/s3/src/transport.rs fails the batch for any one deletion, and `Bucket::delete` repeats all its keys, up to 1,000.
-So it succeeds only if none of them is throttled at once, and each repeat adds to the load. Traced by the requests.
-Fix: repeat only the keys that are left.
-It needs `azurite-blob`. CONTROL=1 throttles one in three whole batches instead.
+CONTROL=1 throttles one in three whole batches instead.
 """
 import os
 import random
 import re
-import subprocess
-import sys
-from pathlib import Path
 
-from rig import BRIDGE
-
-
-def start_azurite(rig):
-    """Starts the emulator, with the container `box`, and points the rig's commands at it."""
-    script = Path(sys.modules["rig"].__file__).parents[2] / "scripts/azurite.sh"
-    azurite = subprocess.Popen([script, BRIDGE, "0", "box"], stdout=subprocess.PIPE, text=True, env=rig.env)
-    endpoint = azurite.stdout.readline().split()[-1]
-    rig.env |= {"AZURE_STORAGE_ACCOUNT": "tarn", "AZURE_STORAGE_KEY": "dGFybi1zZWNyZXQ=", "AZURE_STORAGE_ENDPOINT": endpoint, "AZURE_ALLOW_HTTP": "true"}
-    return endpoint
+from azurite import start_azurite
 
 
 def run(rig):

@@ -1,27 +1,10 @@
-"""A volume is named az://box/CORP\\alice. Its fork lacks a file that was fsynced, its snapshot is not listed, and destroying it deletes nothing.
+"""A volume cannot be named az://box/CORP\\alice, or else its forks, its list of snapshots and its destruction are whole.
 
-Kind: lost-data
-Promise: docs/operations.md: "Every command takes `az://CONTAINER/VOLUME` where it takes `s3://`", and a fork is of the volume "as it is now, mounted or not".
-Cause: Azure stores a backslash in a blob's name as a slash, and so does Azurite. GETs and PUTs work, but no listed name begins with the volume's
-prefix, so `CloudBackend::list_page` in crates/s3/src/backend.rs gives nothing, with no error. The name is also an alias of CORP/alice. Traced by its effects.
-Fix: have `VolumeUrl::from_str` refuse a backslash in an az:// URL. Azure also advises against a part that ends in a dot.
-It needs `azurite-blob`. CONTROL=1 puts a hyphen in the backslash's place.
+Azure stores a backslash as a slash. CONTROL=1 puts a hyphen in its place.
 """
 import os
-import subprocess
-import sys
-from pathlib import Path
 
-from rig import BRIDGE
-
-
-def start_azurite(rig):
-    """Starts the emulator, with the container `box`, and points the rig's commands at it."""
-    script = Path(sys.modules["rig"].__file__).parents[2] / "scripts/azurite.sh"
-    azurite = subprocess.Popen([script, BRIDGE, "0", "box"], stdout=subprocess.PIPE, text=True, env=rig.env)
-    endpoint = azurite.stdout.readline().split()[-1]
-    rig.env |= {"AZURE_STORAGE_ACCOUNT": "tarn", "AZURE_STORAGE_KEY": "dGFybi1zZWNyZXQ=", "AZURE_STORAGE_ENDPOINT": endpoint, "AZURE_ALLOW_HTTP": "true"}
-    return endpoint
+from azurite import start_azurite
 
 
 def run(rig):

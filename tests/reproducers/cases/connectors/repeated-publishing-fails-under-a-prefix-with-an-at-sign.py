@@ -1,9 +1,5 @@
-"""A class's prefix is s3://b/alice@example.com. A repeat of NodePublishVolume, as after a timeout or the kubelet's restart, gives ALREADY_EXISTS.
+"""NodePublishVolume can be repeated for a class whose prefix is s3://b/alice@example.com.
 
-Kind: wrong-answer
-Promise: crates/csi/src/volumes.rs: "any call can be repeated". The CSI specification: "This operation MUST be idempotent".
-Cause: `publish` in crates/csi/src/node.rs takes any URL with an @ for a snapshot's, and so expects the mount that it finds to be read-only. Read.
-Fix: no snapshot's name has a slash. Better, ask the mount whether it is a snapshot's.
 CONTROL=1 has a hyphen for the @.
 """
 import os

@@ -1,30 +1,13 @@
-"""On Azurite, a mount crashes, and the next one crashes just after it has sealed the first's lane. The volume can never be mounted again.
+"""On Azurite, a mount crashes, and the next one crashes just after it has sealed the first's lane. A third mounts, and has what was saved.
 
-Kind: hang-or-lapse
-Promise: README.md: once `fsync` or `close` has succeeded, the file survives the crash of any or all machines. Tarn "has run against" Azurite.
-Cause: an ETag of Azure's is no digest, so `CloudBackend::confirm_emptiness` in crates/s3/src/backend.rs asks for each seal's first byte, and takes only 416
-for proof. Azurite 3.37 answers 206, with `Content-Range: bytes 0--1/0`, which is retried for ever. So no test on Azurite can have read a seal.
-Azure itself answers 416. Traced in the mount's log.
-Fix: ask for two bytes, to which Azurite too answers 416.
-It needs `azurite-blob`. CONTROL=1 has a proxy turn that answer into 416.
+CONTROL=1 has a proxy mend Azurite's malformed reply for the first byte of an empty blob.
 """
 import os
 import signal
 import subprocess
-import sys
 import threading
-from pathlib import Path
 
-from rig import BRIDGE
-
-
-def start_azurite(rig):
-    """Starts the emulator, with the container `box`, and points the rig's commands at it."""
-    script = Path(sys.modules["rig"].__file__).parents[2] / "scripts/azurite.sh"
-    azurite = subprocess.Popen([script, BRIDGE, "0", "box"], stdout=subprocess.PIPE, text=True, env=rig.env)
-    endpoint = azurite.stdout.readline().split()[-1]
-    rig.env |= {"AZURE_STORAGE_ACCOUNT": "tarn", "AZURE_STORAGE_KEY": "dGFybi1zZWNyZXQ=", "AZURE_STORAGE_ENDPOINT": endpoint, "AZURE_ALLOW_HTTP": "true"}
-    return endpoint
+from azurite import start_azurite
 
 
 def run(rig):

@@ -1,12 +1,6 @@
 """A CSI controller stalls while it repeats a CreateVolume that was cut short. Its successor makes the volume, and a pod saves a file there.
-When the first wakes, it destroys that volume and makes an empty one in its place. Nobody gets an error.
+When the first wakes, the file stays.
 
-Kind: lost-data
-Promise: README.md: once `fsync` or `close` has succeeded, the file survives. crates/csi/src/lib.rs: the driver "can be killed at any moment", and
-packaging/kubernetes/controller.yaml elects a leader, which stops the sidecars but not the calls that the driver has begun.
-Cause: `Order::carry_out` in crates/csi/src/volumes.rs sees "unfinished" in `tarn list`, and then runs a plain `tarn destroy --yes`, which takes
-whatever volume is there by then, unless it is mounted and awake. Traced. `take` in snapshots.rs reads as if it could do the same to a snapshot.
-Fix: destroy only on condition that the head is still unfinished, as with a flag of `tarn destroy` and of `tarn snapshot --delete`.
 CONTROL=1 has the first controller killed instead of stalled.
 """
 import os
