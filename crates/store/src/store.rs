@@ -348,7 +348,12 @@ impl Store {
     }
 
     /// Enters the places that this process has probed, and its unanswered PUTs, in a `head` that it is about to write.
+    /// It also takes out a cipher that the settings have chosen for a log which has none.
     pub fn enter_findings(&self, head: &mut Head) {
+        // A log there takes no cipher, and release 0.2.0 would refuse every write to one that had been given any.
+        if head.log.as_ref().is_some_and(|log| log.url.starts_with("az://")) {
+            head.encryption.log = None;
+        }
         if !head.level.is_outdated() {
             head.add_probed(self.probed());
             let unanswered_at = head.unanswered_at.max(self.unanswered_at());
