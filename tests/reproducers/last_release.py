@@ -96,7 +96,8 @@ def share(releases, first, second, name):
     releases.expect_refusal("of an earlier release", releases.this, "catch-up", points[1])
     releases.expect_refusal("do not speak that level", releases.this, "level", url, "--raise", "3")
 
-    trees = {}
+    # This build replaces no file through a mount of the last release.
+    trees, (target, witness) = {}, points[:2] if first == releases.this else points[1::-1]
     for number, (maker, user) in enumerate([(first, second), (second, first)]):
         releases.tarn(maker, "snapshot", url, f"s{number}")
         releases.tarn(maker, "copy", url, f"{url}-copy{number}")
@@ -105,8 +106,11 @@ def share(releases, first, second, name):
         forked = releases.mount(user, url=fork)
         for round_, merger in enumerate([maker, user, maker]):
             (forked / f"merged{number}").write_text(str(round_))
-            releases.tarn(merger, "merge", fork, points[number])
-            rig.expect((points[1 - number] / f"merged{number}").read_text() == str(round_), f"{name}: merge {round_} has not arrived")
+            releases.tarn(merger, "merge", fork, target, "--theirs")
+            rig.expect((witness / f"merged{number}").read_text() == str(round_), f"{name}: merge {round_} has not arrived")
+        (forked / f"merged{number}").write_text("refused")
+        releases.expect_refusal("release", releases.this, "merge", fork, witness, "--theirs")
+        rig.expect((witness / f"merged{number}").read_text() == "2", f"{name}: a merge that was refused has changed a file")
         trees[fork] = describe(forked)
         releases.unmount(forked)
         releases.tarn(maker, "gc", url)

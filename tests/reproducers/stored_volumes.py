@@ -87,7 +87,6 @@ def run(rig):
         if has("merge"):
             (fork / "merged").write_text("first")
             tarn("merge", f"{url}-fork", a)
-            # Only the record of that merge shows that this is no conflict.
             (fork / "merged").write_text("second")
             trees[f"{url}-fork"] = describe(fork)
         fill(a, "third"), fill(b, "fourth")

@@ -161,11 +161,11 @@ impl Settings {
 
     /// Where tokens come from, unless a secret is among the settings.
     pub(crate) fn credentials(&self) -> Option<Credentials> {
-        (!self.has_secret()).then(|| Credentials::of_azure(self.clone()))
+        let settings = Some(self.clone()).filter(|it| !it.has_secret())?;
+        Some(Credentials::of_azure(Arc::new(move || settings.provider(None))))
     }
 
-    /// A new one has no token yet.
-    pub(crate) fn provider(&self, roots: Roots) -> Result<Provider<AzureCredential>, String> {
+    fn provider(&self, roots: Roots) -> Result<Provider<AzureCredential>, String> {
         let connector = Connector::for_azure(roots, Dates::default());
         let client =
             self.builder().with_container_name("any").with_http_connector(connector).build();

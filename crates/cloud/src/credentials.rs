@@ -12,7 +12,6 @@ use std::time::{Duration, SystemTime};
 
 pub(crate) use self::source::{KEYS_FROM_PROFILE, are_keys_from_profile};
 use self::source::{NO_SOURCE, Sources};
-use crate::azure::Settings;
 use crate::http_client::{PlainClient, Roots};
 use crate::rejection::{NoCredentials, NoToken};
 use crate::replacement::Provider;
@@ -59,8 +58,11 @@ enum Lack {
 #[derive(Clone)]
 enum Origin {
     Aws(Context),
-    Azure(Settings),
+    Azure(NewProvider),
 }
+
+/// Makes one of the library's sources of Azure's tokens, which has none yet.
+type NewProvider = Arc<dyn Fn() -> Result<Provider<AzureCredential>, String> + Send + Sync>;
 
 /// The access that the sources of credentials need, given these environment variables.
 pub(crate) fn context(
@@ -89,8 +91,12 @@ impl Credentials {
         Self { origin: Origin::Aws(context), latest: OnceLock::new(), doubted: Arc::default() }
     }
 
-    pub(crate) fn of_azure(settings: Settings) -> Self {
-        Self { origin: Origin::Azure(settings), latest: OnceLock::new(), doubted: Arc::default() }
+    pub(crate) fn of_azure(new_provider: NewProvider) -> Self {
+        Self {
+            origin: Origin::Azure(new_provider),
+            latest: OnceLock::new(),
+            doubted: Arc::default(),
+        }
     }
 
     /// Brings the next renewal forward, since the store no longer takes these keys.
@@ -175,7 +181,7 @@ async fn keep_fresh(origin: &Origin, latest: &watch::Sender<Latest>, doubted: &N
             Origin::Aws(context) => {
                 fetch(sources.get_or_insert_with(|| Sources::new(context)), context).await
             }
-            Origin::Azure(settings) => fetch_token(&mut tokens, settings).await,
+            Origin::Azure(new_provider) => fetch_token(&mut tokens, new_provider).await,
         };
         let renew_after = match fetched {
             Ok((keys, renew_after)) => {
@@ -205,12 +211,11 @@ async fn keep_fresh(origin: &Origin, latest: &watch::Sender<Latest>, doubted: &N
 /// Gives a token, and how long to wait before asking again. The `provider` keeps the last one.
 async fn fetch_token(
     provider: &mut Option<Provider<AzureCredential>>,
-    settings: &Settings,
+    new_provider: &NewProvider,
 ) -> Result<(Keys, Duration), Lack> {
     let provider = match provider {
         Some(provider) => provider,
-        None => provider
-            .insert(settings.provider(None).map_err(|why| NoToken { is_refusal: true, why })?),
+        None => provider.insert(new_provider().map_err(|why| NoToken { is_refusal: true, why })?),
     };
     let token = provider.get_credential().await.map_err(|error| NoToken::behind(&error))?;
     Ok((Keys::Azure(token), RENEWAL_INTERVAL_UNDATED))

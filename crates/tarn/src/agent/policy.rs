@@ -45,7 +45,7 @@ impl Policy {
     pub(super) fn admit(
         &self,
         caller: Caller,
-        request: MountRequest,
+        mut request: MountRequest,
     ) -> Result<MountRequest, Failure> {
         let directory = self.place(caller, &request.directory)?;
         let zone = request.variables.get(ZONE_VARIABLE).cloned();
@@ -53,9 +53,16 @@ impl Policy {
             return Err(Failure::new("the agent does not know that time zone")
                 .hint("Give a time with its offset, and set TZ=UTC."));
         }
+        let is_azure =
+            request.url.parse().is_ok_and(|it: VolumeUrl| it.service() == Service::Azure);
+        // A volume in S3 needs these only if its log is in Azure. They may well be set for other programs.
+        let given = &mut request.variables;
+        let may_reach_azure =
+            !borrows_machines_identity(given, true) && self.confine(caller, given.clone()).is_ok();
+        if !is_azure && !may_reach_azure {
+            given.retain(|name, _| !name.starts_with("AZURE_"));
+        }
         if caller.is_root() {
-            let is_azure =
-                request.url.parse().is_ok_and(|it: VolumeUrl| it.service() == Service::Azure);
             if borrows_machines_identity(&request.variables, is_azure) {
                 return Err(refusal("an Azure account is named, with no key, token or identity")
                     .hint("To use the machine's identity, set AWS_EC2_METADATA_DISABLED=false."));
@@ -67,14 +74,7 @@ impl Policy {
                 "only root may choose a mount's cache, files, addresses or threads",
             ));
         }
-        let mut given = request.variables;
-        // They are needed only if the volume's log is in Azure, and may well be set for other programs.
-        if !request.url.starts_with(Service::Azure.scheme())
-            && self.confine(caller, given.clone()).is_err()
-        {
-            given.retain(|name, _| !name.starts_with("AZURE_"));
-        }
-        let mut variables = self.confine(caller, given)?;
+        let mut variables = self.confine(caller, request.variables)?;
         variables.extend(zone.map(|zone| (ZONE_VARIABLE.to_owned(), zone)));
         Ok(MountRequest { directory, variables, ..request })
     }

@@ -59,7 +59,12 @@ def run(rig):
         def check_merge(url):
             point = check_tree(url, "before a merge")
             # Both have appended to the log since.
-            tarn("merge", f"{url}-fork", point, "--exclude", "log")
+            merge = "merge", f"{url}-fork", point, "--exclude", "log"
+            # Its record says too little to be trusted, so what it has merged and now differs is a conflict.
+            done = rig.tarn(*merge, env=env)
+            conflicts = [line.split()[1] for line in done.stdout.splitlines() if line.startswith("C")]
+            rig.expect(done.returncode == 8 and conflicts == ["merged"], f"{url} of {release}: a second merge gave {done}")
+            tarn(*merge, "--theirs")
             rig.expect((point / "merged").read_text() == "second", f"{url} of {release}: a second merge has not arrived")
 
         with ThreadPoolExecutor() as pool:
