@@ -197,13 +197,15 @@ impl Spiller {
     pub(crate) async fn wait_for<T>(&self, upload: impl Future<Output = T>) -> Result<T> {
         let mut upload = pin!(upload);
         let began = Began::current().map_or_else(|| self.context.host.now(), Began::moment);
+        let mut left = Duration::MAX;
         loop {
-            if let Ok(outcome) = timeout(RETRY_PAUSE, &mut upload).await {
+            if let Ok(outcome) = timeout(left.min(RETRY_PAUSE), &mut upload).await {
                 return Ok(outcome);
             }
             let (now, failing_since) = (self.context.host.now(), *self.failing_since.lock());
-            let is_overdue = |since: Moment| now - since.max(began) >= Timing::OPERATION_DEADLINE;
-            if failing_since.is_some_and(is_overdue) {
+            let waited = failing_since.map_or(Duration::ZERO, |since| now - since.max(began));
+            left = Timing::OPERATION_DEADLINE.saturating_sub(waited);
+            if left.is_zero() {
                 self.context.mount.note_giving_up();
                 return Err(Io(Cause::Unreachable));
             }

@@ -106,8 +106,7 @@ impl Shared {
         // Counting steps means that a pause of this mount does not count.
         let mut age = self.setup.host.now() - began;
         loop {
-            let step = OPERATION_DEADLINE.checked_sub(age).filter(|left| !left.is_zero());
-            let step = step.map_or(RESPITE, |left| left.min(RESPITE));
+            let step = step_at(age);
             sleep(step).await;
             age += step;
             // An idle mount regains its read lease as the call begins.
@@ -147,7 +146,7 @@ impl Shared {
             // Even a call that is overdue gets what a working mount needs to serve it.
             let is_hopeless =
                 self.is_overdue(waited) && !self.with_state(|state| state.has_read_lease());
-            let step = if is_hopeless { MOMENT } else { RESPITE };
+            let step = if is_hopeless { MOMENT } else { self.next_step(waited) };
             if let Ok(outcome) = timeout(step, &mut work).await {
                 return Ok(outcome);
             }
@@ -163,14 +162,29 @@ impl Shared {
         }
     }
 
+    /// How long to wait before the next look, so that none comes after the deadline of the wait or of its call.
+    fn next_step(&self, waited: Duration) -> Duration {
+        step_at(waited).min(self.age().map_or(RESPITE, step_at))
+    }
+
     /// Whether the running call is out of time, given how long its present wait has lasted.
     fn is_overdue(&self, waited: Duration) -> bool {
-        let liveness = self.liveness.lock();
-        let began = Began::current().map(Began::moment).into_iter().chain(liveness.stopping_since);
-        let now = self.setup.host.now();
-        began.min().is_some_and(|began| now - began >= OPERATION_DEADLINE)
-            && (waited > LEASE || liveness.is_outage_proven(now))
+        self.age().is_some_and(|age| age >= OPERATION_DEADLINE)
+            && (waited > LEASE || self.liveness.lock().is_outage_proven(self.setup.host.now()))
     }
+
+    /// How much of its deadline the running call has used.
+    fn age(&self) -> Option<Duration> {
+        let stopping_since = self.liveness.lock().stopping_since;
+        let began = Began::current().map(Began::moment).into_iter().chain(stopping_since).min()?;
+        Some(self.setup.host.now() - began)
+    }
+}
+
+/// The next step of a wait that is `age` old. The last before the deadline ends on it.
+fn step_at(age: Duration) -> Duration {
+    let left = OPERATION_DEADLINE.checked_sub(age).filter(|left| !left.is_zero());
+    left.map_or(RESPITE, |left| left.min(RESPITE))
 }
 
 impl State {
