@@ -35,6 +35,7 @@ pub(crate) enum Action {
     ReadLane { steward: MountId, lane: MountId },
     SeeOut { steward: MountId, read_only_mount: MountId },
     Checkpoint { steward: MountId },
+    CheckpointPart { steward: MountId, batch: BatchId },
     Swap { steward: MountId },
     LearnOfSwap { steward: MountId },
     CloseVolume { steward: MountId },

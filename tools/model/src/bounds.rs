@@ -34,6 +34,8 @@ pub struct Bounds {
     pub terms: u8,
     /// Checkpoints.
     pub checkpoints: u8,
+    /// Checkpoints of one batch, which leave others out.
+    pub parts: u8,
     /// Clean leaves, read-only mounts seen out, and closings of the volume.
     pub leaves: u8,
     /// Links that break though their steward has not been replaced.
@@ -76,6 +78,7 @@ impl Bounds {
             Action::Die { .. } => &mut self.deaths,
             Action::EndTerm => &mut self.terms,
             Action::Checkpoint { .. } => &mut self.checkpoints,
+            Action::CheckpointPart { .. } => &mut self.parts,
             Action::Leave { .. } | Action::SeeOut { .. } | Action::CloseVolume { .. } => {
                 &mut self.leaves
             }

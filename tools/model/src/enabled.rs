@@ -180,6 +180,9 @@ impl World {
             );
         }
         allow(left.checkpoints > 0 && state.can_checkpoint(), Action::Checkpoint { steward });
+        for batch in state.next_parts(env).filter(|_| left.parts > 0) {
+            allow(true, Action::CheckpointPart { steward, batch });
+        }
         allow(state.can_swap(env), Action::Swap { steward });
         allow(state.in_flight.is_some(), Action::LearnOfSwap { steward });
     }

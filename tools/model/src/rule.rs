@@ -26,6 +26,8 @@ pub enum Rule {
     RecordSealBeforeServing,
     /// Only what a committed head calls garbage is deleted.
     DeleteOnlyCommittedGarbage,
+    /// A part of a checkpoint ends before any slot that has a batch of a later part.
+    KeepSlotsOfLaterParts,
 
     /// A mount offers its undurable writes to a key before it gives the key back.
     OfferBeforeRelease,

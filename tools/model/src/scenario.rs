@@ -40,6 +40,7 @@ const CALM: Bounds = Bounds {
     takeovers: 0,
     terms: 0,
     checkpoints: 0,
+    parts: 0,
     leaves: 0,
     breaks: 0,
     looks: 0,
@@ -68,6 +69,20 @@ pub static SCENARIOS: &[Scenario] = &[
         is_large: false,
         bounds: Bounds { grants: 3, breaks: 1, slow_links: ALL, shared_leases: true, ..CALM },
         milestones: &[GrantCrossesRelease, BuiltOnCarriedBatch, BatchInTwoLanes],
+    },
+    // A checkpoint takes only some of the tail, and the steward changes before or after that.
+    Scenario {
+        name: "parts",
+        is_large: false,
+        bounds: Bounds { parts: 1, seals: 1, takeovers: 1, terms: 1, ..CALM },
+        milestones: &[BatchInTwoLanes],
+    },
+    // So does one that a sealed mount is waiting for.
+    Scenario {
+        name: "resuming-after-parts",
+        is_large: false,
+        bounds: Bounds { parts: 1, checkpoints: 1, is_brisk: false, ..STALL },
+        milestones: &[BatchInTwoLanes],
     },
     // A mount dies, which may be the steward's, and nobody waits for its read lease.
     Scenario {

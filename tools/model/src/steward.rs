@@ -155,6 +155,28 @@ impl Steward {
         }
     }
 
+    /// The batches that can go into the index ahead of the rest of the tail.
+    pub(crate) fn next_parts(&self, env: &Environment) -> impl Iterator<Item = BatchId> {
+        let tail = self.published.batches - self.index.batches;
+        tail.iter().filter(move |id| {
+            let is_first = self.index.batches.includes(env.history.batch(*id).built_on);
+            self.recovery.is_none() && is_first && tail != Batches::only(*id)
+        })
+    }
+
+    pub(crate) fn checkpoint_part(&mut self, env: &Environment, batch: BatchId) {
+        env.history.apply(&mut self.index, batch);
+        let later = self.published.batches - self.index.batches;
+        let may_go = |it: &Batches| !it.overlaps(later) || !env.obeys(Rule::KeepSlotsOfLaterParts);
+        for (writer, peer) in self.peers.iter_mut().enumerate() {
+            let Some(Peer { record, known_slots, .. }) = peer else { continue };
+            let first = record.checkpointed_slots;
+            let known = env.store.lanes[writer].read(first).take((*known_slots - first).into());
+            record.checkpointed_slots += known.take_while(may_go).count() as Slot;
+            self.garbage[writer].below = record.checkpointed_slots;
+        }
+    }
+
     pub(crate) fn can_close_volume(&self, env: &Environment) -> bool {
         let is_suspended = |writer| env.has_resumptions() && self.can_give_up(writer);
         (0..MOUNTS_MAX).filter(|it| self.peers[*it].is_some() && !is_suspended(*it)).count() == 1

@@ -222,6 +222,9 @@ impl World {
                 at(stewards, steward).handle_leave(env, read_only_mount)
             }
             Action::Checkpoint { steward } => at(stewards, steward).checkpoint(),
+            Action::CheckpointPart { steward, batch } => {
+                at(stewards, steward).checkpoint_part(env, batch)
+            }
             Action::Swap { steward } => at(stewards, steward).swap(env),
             Action::LearnOfSwap { steward } => at(stewards, steward).learn_of_swap(env),
             Action::CloseVolume { steward } => {

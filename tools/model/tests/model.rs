@@ -49,6 +49,7 @@ fn consequence(rule: Rule) -> (&'static str, Promise) {
         RecordSealBeforePublishing => ("bringing", Ordered),
         RecordSealBeforeServing => ("old-leases", Exclusive),
         DeleteOnlyCommittedGarbage => ("eviction", Durable),
+        KeepSlotsOfLaterParts => ("parts", Durable),
         OfferBeforeRelease => ("leases", Fresh),
         CarryBeforeGrant => ("leases", Fresh),
         DependOnEarlierOffers => ("carrying", Ordered),
