@@ -17,7 +17,9 @@ use crate::scratch::{self, ScratchError};
 
 const BUFFERED_BYTES_MAX: usize = 16 << 20;
 const NUMBERS_PER_GROUP: u64 = 1024;
-/// The key is the group, and then the number of the spill.
+/// A lookup of any group may read its neighbour's page, which is as large as a stretch.
+const STRETCH_BYTES_MAX: usize = 60 << 10;
+/// The key is the group, and then the number of the stretch.
 const STRETCHES: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("stretches");
 
 /// The group that `number` shares with its neighbours.
@@ -30,14 +32,14 @@ pub(crate) struct Groups<T> {
     buffered: BTreeMap<u64, Vec<u8>>,
     buffered_bytes: usize,
     database: Option<Database>,
-    spills: u64,
+    stretches: u64,
     notes: PhantomData<fn() -> T>,
 }
 
 impl<T> Default for Groups<T> {
     fn default() -> Self {
-        let (buffered, buffered_bytes, database, spills, notes) = Default::default();
-        Self { buffered, buffered_bytes, database, spills, notes }
+        let (buffered, buffered_bytes, database, stretches, notes) = Default::default();
+        Self { buffered, buffered_bytes, database, stretches, notes }
     }
 }
 
@@ -84,19 +86,24 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(STRETCHES)?;
         for (group, encoded) in self.buffered.iter_mut().filter(|(_, it)| !it.is_empty()) {
-            let stretch = postcard::to_stdvec(&Receipt::encrypt(mem::take(encoded)));
-            table.insert((*group, self.spills), &stretch.expect("bytes serialise")[..])?;
+            for stretch in mem::take(encoded).chunks(STRETCH_BYTES_MAX) {
+                let stretch = postcard::to_stdvec(&Receipt::encrypt(stretch.to_vec()));
+                table.insert((*group, self.stretches), &stretch.expect("bytes serialise")[..])?;
+                self.stretches += 1;
+            }
         }
         drop(table);
-        (self.buffered_bytes, self.spills) = (0, self.spills + 1);
+        self.buffered_bytes = 0;
         Ok(transaction.commit()?)
     }
 
     fn spilled(&self, group: u64) -> Result<Vec<u8>, ScratchError> {
         let mut encoded = Vec::new();
-        if let Some(database) = &self.database {
+        if let Some(database) =
+            self.database.as_ref().filter(|_| self.buffered.contains_key(&group))
+        {
             let table = database.begin_read()?.open_table(STRETCHES)?;
-            for stretch in table.range((group, 0)..(group, self.spills))? {
+            for stretch in table.range((group, 0)..(group, self.stretches))? {
                 let stretch = postcard::from_bytes::<(Receipt, _)>(stretch?.1.value());
                 let (receipt, bytes) = stretch.map_err(std::io::Error::other)?;
                 encoded.extend(receipt.decrypt(bytes)?);
@@ -114,7 +121,7 @@ mod tests {
     fn notes_come_back_in_order_from_the_file_and_from_memory() {
         let (mut groups, padding) = (Groups::default(), "x".repeat(100_000));
         (0..700u64).for_each(|it| groups.push(it % 3, &(it, padding.clone())).unwrap());
-        assert!(groups.spills > 3 && groups.buffered_bytes > 0);
+        assert!(groups.stretches > 1000 && groups.buffered_bytes > 0);
         let expected = (0..3).flat_map(|group| (group..700).step_by(3));
         assert!(groups.iter().map(Result::unwrap).eq(expected.map(|it| (it, padding.clone()))));
     }
