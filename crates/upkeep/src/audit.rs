@@ -3,29 +3,20 @@
 //! The history tells what its points need from numbers and horizons. One slip in those must not cost a file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use tarn_chunks::{ReadError, Reader};
-use tarn_format::{Key, Manifest, ObjectId, Part, Place, Run, Timeline};
-use tarn_index::Merge;
+use tarn_chunks::Reader;
+use tarn_format::{Manifest, ObjectId, Timeline};
 use tokio::task::yield_now;
 
 use crate::UpkeepError;
 use crate::holders::Holders;
-use crate::liveness::decode;
-use crate::moving::Changes;
+use crate::mentions::{Mentions, is_damage, may_hold_chunks};
 use crate::pins::packs_of;
-
-const RUNS_AT_ONCE: usize = 16;
 
 /// Finds out what one volume's indexes use. It reads a run once, however many points share it.
 pub struct Audit {
     reader: Reader,
-    /// The objects that each run mentions, in order. A later run may override the entry that does.
-    mentions: Mutex<BTreeMap<ObjectId, Arc<[ObjectId]>>>,
+    mentions: Mentions,
 }
 
 /// The latest index that uses an object.
@@ -51,7 +42,7 @@ pub struct Findings {
 impl Audit {
     /// With nothing read yet.
     pub fn new(reader: Reader) -> Self {
-        Self { reader, mentions: Mutex::default() }
+        Self { mentions: Mentions::new(reader.clone()), reader }
     }
 
     /// Looks for `suspects` in the `present` index, and in the points for which `timeline` does not retain them.
@@ -65,9 +56,9 @@ impl Audit {
         let indexes = Vec::from_iter(earlier.chain([(LastUser::Present, present)]));
         let runs = indexes.iter().flat_map(|(_, manifest)| &manifest.runs);
         let runs = BTreeMap::from_iter(runs.map(|run| (run.contents.object, run)));
-        self.mentions.lock().retain(|run, _| runs.contains_key(run));
+        self.mentions.retain(|run| runs.contains_key(run));
         let damaged_runs = match suspects.iter().any(may_hold_chunks) {
-            true => self.read_all(runs.into_values().collect()).await?,
+            true => self.mentions.read_all(runs.into_values().collect()).await?,
             false => BTreeMap::new(),
         };
 
@@ -110,79 +101,19 @@ impl Audit {
         Ok(findings)
     }
 
-    /// Notes what `runs` mention, and gives those that are lost or damaged.
-    async fn read_all(
-        &self,
-        runs: Vec<&Run>,
-    ) -> Result<BTreeMap<ObjectId, UpkeepError>, UpkeepError> {
-        let reads = Vec::from_iter(runs.iter().map(|run| self.mentions_of(run)));
-        let mut outcomes = stream::iter(reads).buffered(RUNS_AT_ONCE).zip(stream::iter(&runs));
-        let mut damaged = BTreeMap::new();
-        while let Some((outcome, run)) = outcomes.next().await {
-            match outcome {
-                Err(error) if is_damage(&error) => drop(damaged.insert(run.contents.object, error)),
-                outcome => drop(outcome?),
-            }
-        }
-        Ok(damaged)
-    }
-
     /// Those of `objects` that an index uses.
     pub(crate) async fn used_by(
         &self,
         Manifest { runs, .. }: &Manifest,
         objects: Vec<ObjectId>,
     ) -> Result<BTreeSet<ObjectId>, UpkeepError> {
-        let (mut packs, mut used): (BTreeSet<_>, _) =
-            objects.into_iter().partition(may_hold_chunks);
+        let (packs, mut used): (BTreeSet<_>, _) = objects.into_iter().partition(may_hold_chunks);
         used.retain(|object| runs.iter().any(|run| run.contents.object == *object));
-        if !packs.is_empty() {
-            let mentions = self.mentions_in(runs.iter().collect()).await?;
-            packs.retain(|pack| mentions.iter().any(|it| it.binary_search(pack).is_ok()));
-        }
+        let mentioned = self.mentions.among(runs, Vec::from_iter(packs)).await?;
+        let packs = BTreeSet::from_iter(mentioned.into_keys());
         if !packs.is_empty() {
             used.extend(packs.intersection(&packs_of(&self.reader, runs).await?));
         }
         Ok(used)
     }
-
-    async fn mentions_in(&self, runs: Vec<&Run>) -> Result<Vec<Arc<[ObjectId]>>, UpkeepError> {
-        let reads = Vec::from_iter(runs.into_iter().map(|run| self.mentions_of(run)));
-        stream::iter(reads).buffered(RUNS_AT_ONCE).try_collect().await
-    }
-
-    async fn mentions_of(&self, run: &Run) -> Result<Arc<[ObjectId]>, UpkeepError> {
-        if let Some(known) = self.mentions.lock().get(&run.contents.object) {
-            return Ok(known.clone());
-        }
-        let mut merge =
-            Merge::open(&self.reader, std::slice::from_ref(run), Changes::new()).await?;
-        let mut objects = BTreeSet::new();
-        while let Some((key, value)) = merge.next_live().await? {
-            objects.extend(mentioned_by(&key, &value)?);
-        }
-        let objects = Arc::from_iter(objects);
-        self.mentions.lock().insert(run.contents.object, objects.clone());
-        Ok(objects)
-    }
-}
-
-/// The object that an entry of the index refers to, whether or not a file still needs that entry.
-pub(crate) fn mentioned_by(key: &Key, value: &Bytes) -> Result<Option<ObjectId>, UpkeepError> {
-    Ok(match key.part() {
-        Some(Part::Pack(object)) => Some(object),
-        Some(Part::Chunk(_)) => Some(decode::<Place>(key, value)?.object),
-        _ => None,
-    })
-}
-
-fn is_damage(error: &UpkeepError) -> bool {
-    matches!(
-        error,
-        UpkeepError::Read(ReadError::Missing(_) | ReadError::Damaged(..)) | UpkeepError::Value(_)
-    )
-}
-
-fn may_hold_chunks(object: &ObjectId) -> bool {
-    matches!(object, ObjectId::Pack { .. } | ObjectId::Repack { .. } | ObjectId::Segment { .. })
 }

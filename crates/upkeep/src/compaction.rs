@@ -9,10 +9,10 @@ use tarn_chunks::{ReadError, Reader};
 use tarn_format::{FileLock, Head, Ino, Key, Manifest, ObjectId, Part, Purge, Run, Totals};
 use tarn_index::stored_bytes;
 
-use crate::audit::mentioned_by;
 use crate::chunk::LiveChunk;
 use crate::inspection::Inspection;
 use crate::liveness::{Fact, Unfinished, decode};
+use crate::mentions::mentioned_by;
 use crate::moving::{self, Changes};
 use crate::policy::{self, GARBAGE_OBJECTS_MAX, LivePack, UPLOADS_MAX};
 use crate::walk::{Entry, Walk};

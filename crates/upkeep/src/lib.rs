@@ -23,6 +23,7 @@ mod inspection;
 mod leaks;
 mod liveness;
 mod locality;
+mod mentions;
 mod moving;
 mod output;
 mod pins;

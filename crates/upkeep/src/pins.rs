@@ -24,19 +24,24 @@ use tarn_chunks::{ReadError, Reader};
 use tarn_format::{Fence, Head, ObjectId, Phase, Pin, PinKey, Pinned, Run};
 use tarn_store::{Store, StoreError};
 use tokio::sync::OnceCell;
+use tokio::task::yield_now;
 
 use crate::UpkeepError;
 use crate::liveness::{Fact, Unfinished};
+use crate::mentions::{Mention, Mentions, may_hold_chunks};
 use crate::moving::Changes;
 use crate::walk::Walk;
 
 const READS_MAX: usize = 16;
+/// The runs of so many bases are read side by side.
+const BASES_AT_ONCE: usize = 64;
 
 /// One volume's pins. It remembers what each base holds, which never changes.
 pub struct Pins {
     store: Store,
     reader: Reader,
     bases: Mutex<BTreeMap<u64, Arc<Known>>>,
+    mentions: Mentions,
     last_heeded: AtomicUsize,
 }
 
@@ -78,7 +83,8 @@ pub(crate) fn is_pack(object: &ObjectId) -> bool {
 impl Pins {
     /// With nothing read yet.
     pub fn new(store: Store, reader: Reader) -> Self {
-        Self { store, reader, bases: Mutex::default(), last_heeded: AtomicUsize::new(0) }
+        let mentions = Mentions::new(reader.clone());
+        Self { store, reader, bases: Mutex::default(), mentions, last_heeded: AtomicUsize::new(0) }
     }
 
     /// How many pins there were when it last looked for what they hold.
@@ -97,24 +103,25 @@ impl Pins {
         if !head.has_pins() || objects.iter().all(is_segment) {
             return Ok(objects);
         }
+        let mut bases = Vec::new();
         for hold in self.holds(head).await? {
-            let known = match hold {
-                Hold::Base(known) => known,
-                Hold::Nothing => continue,
-                Hold::Everything => {
-                    objects.retain(is_segment);
-                    break;
-                }
-            };
-            let Pinned { runs, others } = &known.pinned;
-            let named: BTreeSet<_> =
-                runs.iter().map(|run| &run.contents.object).chain(others).collect();
-            objects.retain(|object| !named.contains(object));
-            if !objects.iter().any(is_pack) {
-                continue;
+            match hold {
+                Hold::Base(known) => bases.push(known),
+                Hold::Nothing => {}
+                Hold::Everything => return Ok(objects.into_iter().filter(is_segment).collect()),
             }
-            match known.packs.get_or_try_init(|| packs_of(&self.reader, runs)).await {
-                Ok(packs) => objects.retain(|object| !packs.contains(object)),
+        }
+        let pinned = || bases.iter().map(|known| &known.pinned);
+        let runs = pinned().flat_map(|it| &it.runs).map(|run| &run.contents.object);
+        let named = BTreeSet::from_iter(runs.chain(pinned().flat_map(|it| &it.others)));
+        self.mentions.retain(|run| named.contains(run));
+        objects.retain(|object| !named.contains(object));
+        for bases in bases.chunks(BASES_AT_ONCE) {
+            if !objects.iter().any(is_pack) {
+                break;
+            }
+            match self.spare_packs(bases, &mut objects).await {
+                Ok(()) => {}
                 Err(error @ UpkeepError::Read(ReadError::Store(_))) => return Err(error),
                 Err(error) => {
                     tracing::warn!("keeping every pack, since a pin cannot be followed: {error}");
@@ -123,6 +130,34 @@ impl Pins {
             }
         }
         Ok(objects)
+    }
+
+    /// Takes out of `objects` those that any of `bases` lists, or has a live chunk in.
+    async fn spare_packs(
+        &self,
+        bases: &[Arc<Known>],
+        objects: &mut Vec<ObjectId>,
+    ) -> Result<(), UpkeepError> {
+        let runs = bases.iter().flat_map(|known| &known.pinned.runs);
+        let runs = BTreeMap::from_iter(runs.map(|run| (run.contents.object, run)));
+        let mut damaged = self.mentions.read_all(runs.into_values().collect()).await?;
+        if let Some((_, error)) = damaged.pop_first() {
+            return Err(error);
+        }
+        for known in bases {
+            let (runs, suspects) = (&known.pinned.runs, objects.iter().copied());
+            let mentioned = self.mentions.among(runs, suspects.filter(may_hold_chunks).collect());
+            let mentioned = mentioned.await?;
+            if mentioned.values().any(|mention| *mention == Mention::Unclear) {
+                let packs = known.packs.get_or_try_init(|| packs_of(&self.reader, runs)).await?;
+                objects.retain(|object| !packs.contains(object));
+            } else {
+                objects.retain(|object| !mentioned.contains_key(object));
+            }
+            // The leases' messages share the thread.
+            yield_now().await;
+        }
+        Ok(())
     }
 
     /// Fails if [`Self::unpinned`] would spare objects only because it cannot tell who needs them.
