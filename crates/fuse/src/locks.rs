@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use self::given_up::GivenUp;
 pub(crate) use self::waits::LockWaits;
+use crate::crowds::Crowd;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::lock_owners::{
     EVERYTHING, LockOwners, Owner, OwnerName, name_of, stretch_of,
@@ -45,6 +46,8 @@ pub(crate) struct Locks {
     lmdb: Lmdb,
     lock_owners: LockOwners,
     lock_waits: LockWaits,
+    /// An exit releases all its files at once.
+    releases: Crowd,
     pub(crate) given_up: GivenUp,
 }
 
@@ -58,6 +61,7 @@ impl Locks {
             lmdb: Lmdb::new(cache),
             lock_owners: LockOwners::default(),
             lock_waits: LockWaits::default(),
+            releases: Crowd::default(),
             given_up: GivenUp::new(cache.filesystem.succession.estate().clone()),
         }
     }
@@ -222,9 +226,12 @@ impl Locks {
             let mut releases = owner.releases.lock().await;
             *releases += 1;
             for stretch in owner.release(handle) {
-                // No caller waits for a release, and the filesystem has already logged any failure.
-                let _ =
-                    self.unlock_stretch(file, name, family, stretch, Proof::Released(handle)).await;
+                if self.filesystem.locks.holds_lock(file.ino, name) {
+                    let proof = Proof::Released(handle);
+                    let unlock = self.unlock_stretch(file, name, family, stretch, proof);
+                    // No caller waits for a release, and the filesystem has already logged any failure.
+                    let _ = boxed(|| self.releases.in_turn(unlock)).await;
+                }
             }
         }
         // Those need the file, and may have its writes to commit.

@@ -102,6 +102,8 @@ pub(crate) const TABLE_LIFE: Duration = Duration::from_secs(60);
 
 // Replacing a daemon.
 
+/// How long one of a [crowd](crate::crowds) keeps its turn.
+pub(crate) const CROWD_TURN: Duration = Duration::from_secs(1);
 /// How long a daemon that is to be replaced tries to find a moment at which nothing is under way.
 pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(15);
 /// For how much of that a long `read` makes it try again. The heir then gets that call's layout instead.

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_fs::Unsaved;
@@ -19,6 +19,7 @@ use super::Dispatcher;
 use super::heading::Heading;
 use super::request::{Op, Request};
 use super::table::{Effect, Gives};
+use crate::crowds::AT_ONCE_MAX;
 use crate::files::between_calls;
 use crate::kernel_cache::KernelCache;
 use crate::timing::{
@@ -155,8 +156,7 @@ impl Dispatcher {
             };
             between_calls(&cache, file.ino, commit).await;
         };
-        // They are tasks, since a commit must run to its end.
-        join_all(due.map(|file| tokio::spawn(commit(cache.clone(), file)))).await;
+        run_commits(due.map(|file| commit(cache.clone(), file)).collect()).await;
         let _ = cache.filesystem.succession.clear_fast_log().await;
     }
 
@@ -191,10 +191,10 @@ impl Dispatcher {
         }
         has_no_new_save().then_some(())?;
         let commit = async |cache: Arc<KernelCache>, Unsaved { ino, .. }| {
-            cache.filesystem.commits.commit_inode(ino).await
+            _ = cache.filesystem.commits.commit_inode(ino).await;
         };
-        let commits = unsaved().into_iter().map(|file| tokio::spawn(commit(cache.clone(), file)));
-        timeout_at(deadline, join_all(commits)).await.ok()?;
+        let commits = unsaved().into_iter().map(|file| commit(cache.clone(), file)).collect();
+        timeout_at(deadline, run_commits(commits)).await.ok()?;
         unsaved().is_empty().then_some(())?;
         timeout(CHECKPOINT_HOLD_MAX, cache.filesystem.succession.clear_fast_log())
             .await
@@ -220,6 +220,11 @@ impl Drop for Drained {
             }
         }
     }
+}
+
+/// They are tasks, since a commit must run to its end. None starts once this has been dropped.
+async fn run_commits(commits: Vec<impl Future<Output = ()> + Send + 'static>) {
+    stream::iter(commits).map(tokio::spawn).buffer_unordered(AT_ONCE_MAX).count().await;
 }
 
 /// Whether a commit now might show other mounts half of what a program is about to finish.

@@ -9,10 +9,8 @@ use tarn_linux::threads::{Thread, field};
 use tokio::time::timeout;
 
 use super::Handles;
+use crate::crowds::AT_ONCE_MAX;
 use crate::write_calls::Proof;
-
-/// How many files are committed at once. Each may ask the steward for a lease.
-const COMMITS_MAX: usize = 256;
 
 impl Handles {
     /// Saves all that has been written. It fails if writes have been lost, and their file still reports so itself.
@@ -86,6 +84,6 @@ async fn try_all<T, F: Future<Output = Result<()>>>(
     items: Vec<T>,
     commit: impl FnMut(T) -> F,
 ) -> Result<()> {
-    let outcomes = stream::iter(items).map(commit).buffer_unordered(COMMITS_MAX);
+    let outcomes = stream::iter(items).map(commit).buffer_unordered(AT_ONCE_MAX);
     outcomes.fold(Ok(()), |all: Result<()>, one| ready(all.and(one))).await
 }
