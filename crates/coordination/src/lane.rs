@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join;
@@ -26,11 +27,22 @@ pub const WINDOW: u64 = 16;
 /// A live writer would outrun a sealer that tried fewer slots at once than its own window.
 const SEALS_AT_ONCE: u64 = 2 * WINDOW;
 const REQUESTS_AT_ONCE: usize = 64;
+/// The first requests for a lane's segments share this much. So a short lane is read whole, which warms the cache, and a
+/// long one costs little more than its metadata, whatever its files' bytes come to.
+const FIRST_READS_BYTES: u64 = 1 << 20;
+const FIRST_READ_BYTES_MIN: u64 = 4 << 10;
 /// A lane resumes this far beyond its seal, clear of every seal and segment that may still land.
 pub(crate) const RESUMPTION_GAP: u64 = 2 * SEALS_AT_ONCE;
 
 /// What was found in each slot; `None` is a seal.
 pub(crate) type Slots = BTreeMap<u64, Option<Segment>>;
+
+/// What has been read of a slot.
+enum Body {
+    Whole(Bytes),
+    /// It has the segment's batches, and may lack their chunks.
+    Start(Bytes),
+}
 
 pub(crate) struct Lane {
     pub(crate) store: Store,
@@ -38,6 +50,27 @@ pub(crate) struct Lane {
     pub(crate) writer: WriterId,
     pub(crate) host: HostRef,
     pub(crate) mandate: Mandate,
+    pub(crate) slots_read: SlotsRead,
+}
+
+/// The last slot of each lane that a mount's stewards have read. It shows whether a recovery is getting anywhere.
+#[derive(Clone, Default)]
+pub(crate) struct SlotsRead(Arc<Mutex<BTreeMap<WriterId, u64>>>);
+
+impl SlotsRead {
+    /// Returns once they have read no further for `patience`. To read the same slots again does not count.
+    pub(crate) async fn stand_still_for(&self, patience: Duration) {
+        let (mut extent, mut left) = (0, patience);
+        while !left.is_zero() {
+            tokio::time::sleep(timing::RESPITE).await;
+            let before = std::mem::replace(&mut extent, self.0.lock().values().sum::<u64>());
+            left = if extent > before { patience } else { left }.saturating_sub(timing::RESPITE);
+        }
+    }
+
+    fn note(&self, writer: WriterId, slot: u64) {
+        self.0.lock().entry(writer).and_modify(|last| *last = slot.max(*last)).or_insert(slot);
+    }
 }
 
 /// The time until which a steward may assume that it has not been replaced, and so may write seals.
@@ -139,8 +172,15 @@ impl Lane {
     }
 
     async fn fetch(&self, slots: Vec<u64>) -> Result<Slots, ReadError> {
+        let length = (FIRST_READS_BYTES / slots.len().max(1) as u64).max(FIRST_READ_BYTES_MIN);
         self.visit(slots, |key| async move {
-            Ok(self.store.read(&key, None, Urgency::Foreground).await?.bytes)
+            let read = |end| self.store.read(&key, Some(0..end), Urgency::Foreground);
+            let start = read(length).await?.bytes;
+            Ok(match segment::metadata_end(&start) {
+                _ if (start.len() as u64) < length => Body::Whole(start),
+                Some(end) if end > length => Body::Start(read(end).await?.bytes),
+                _ => Body::Start(start),
+            })
         })
         .await
     }
@@ -153,21 +193,21 @@ impl Lane {
         }
         self.visit(slots, |key| async move {
             Ok(match self.store.create(&key, Bytes::new(), Urgency::Foreground).await? {
-                Created::Won => Bytes::new(),
-                Created::Taken(body) => body,
+                Created::Won => Body::Whole(Bytes::new()),
+                Created::Taken(body) => Body::Whole(body),
             })
         })
         .await
     }
 
-    /// Learns what each slot holds, by making one `request` for it.
+    /// Learns what each slot holds, by making a `request` for it.
     async fn visit<F>(
         &self,
         slots: Vec<u64>,
         request: impl Fn(String) -> F,
     ) -> Result<Slots, ReadError>
     where
-        F: Future<Output = Result<Bytes, StoreError>>,
+        F: Future<Output = Result<Body, StoreError>>,
     {
         let request = &request;
         let visit = |slot| async move {
@@ -176,12 +216,16 @@ impl Lane {
                 StoreError::NotFound(_) => ReadError::Missing(object),
                 error => ReadError::Store(error),
             })?;
-            if body.is_empty() {
+            let (Body::Whole(bytes) | Body::Start(bytes)) = &body;
+            if bytes.is_empty() {
                 return Ok((slot, None));
             }
-            let segment = segment::decode(self.reader.framing(), object, &body)
+            let segment = segment::decode(self.reader.framing(), object, bytes)
                 .map_err(|damage| ReadError::Damaged(object, damage))?;
-            self.reader.remember(object, body);
+            self.slots_read.note(self.writer, slot);
+            if let Body::Whole(bytes) = body {
+                self.reader.remember(object, bytes);
+            }
             Ok((slot, Some(segment)))
         };
         stream::iter(slots).map(visit).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
@@ -189,5 +233,33 @@ impl Lane {
 
     fn object(&self, slot: u64) -> ObjectId {
         ObjectId::Segment { writer: self.writer, slot }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Whether a mount gives up before a recovery has read `slots`, at one in ten seconds.
+    async fn is_given_up(slots: impl Iterator<Item = u64>) -> bool {
+        let slots_read = SlotsRead::default();
+        let recovery = async {
+            for slot in slots {
+                sleep(Duration::from_secs(10)).await;
+                slots_read.note(WriterId(1), slot);
+            }
+        };
+        tokio::select! {
+            () = recovery => false,
+            () = slots_read.stand_still_for(timing::MOUNT_DEADLINE) => true,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_recovery_goes_on_only_while_it_reads_further() {
+        assert!(!is_given_up(1..100).await);
+        assert!(is_given_up((1..4).cycle().take(100)).await);
     }
 }

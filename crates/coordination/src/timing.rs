@@ -149,6 +149,8 @@ pub(crate) const UNSYNCED: Duration = scaled(EXCHANGE, 2, 1);
 pub(crate) const FLUSH: Duration = RESPITE;
 /// The same for a batch that the steward has, while the store is throttling.
 pub(crate) const THROTTLED_FLUSH: Duration = scaled(LEASE, 1, 2);
+/// How long a commit that is too small for a pack of its own waits for room in the lanes, before it gets one all the same.
+pub(crate) const ROOM_PATIENCE: Duration = scaled(RESPITE, 2, 1);
 /// The longest that announcements are gathered for one round, which a close does not notice beside
 /// a usual PUT.
 pub(crate) const ROUND: Duration = scaled(TRIP, 1, 3);
@@ -191,7 +193,7 @@ pub(crate) const OPERATION_DEADLINE: Duration = scaled(LEASE, 4, 3);
 pub(crate) const FIRST_CONTACT: Duration = scaled(RESPITE, 4, 1);
 /// How long its first request may go unanswered. A swamped store can be that slow.
 pub(crate) const FIRST_SILENCE: Duration = scaled(LEASE, 2, 3);
-/// Longer than any recovery that is going well.
+/// How long `mount` waits, from its start or from when its recovery last got further with the lanes.
 pub(crate) const MOUNT_DEADLINE: Duration = scaled(LEASE, 5, 6);
 /// How long `mount` waits for its turn at a store that is throttling.
 pub(crate) const TURN: Duration = scaled(LEASE, 4, 1);

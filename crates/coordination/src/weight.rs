@@ -20,7 +20,7 @@ impl Weight {
     pub(crate) fn of(batch: &Batch) -> Self {
         Self {
             metadata: batch.metadata_size() + batch.changes.len() * CHANGE_OVERHEAD_BYTES,
-            chunks: batch.chunks.iter().map(|chunk| chunk.length as usize).sum(),
+            chunks: batch.chunk_bytes(),
         }
     }
 

@@ -82,6 +82,11 @@ impl Batch {
         rest[..rest.partition_point(|(key, _)| *key < range.end)].iter()
     }
 
+    /// The bytes of its chunks' frames.
+    pub fn chunk_bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.length as usize).sum()
+    }
+
     /// Roughly the bytes of its keys and values.
     pub fn metadata_size(&self) -> usize {
         size_of_changes(&self.changes)

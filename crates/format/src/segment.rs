@@ -36,7 +36,12 @@ pub fn encode(
     (parts.concat().into(), locate(object, metadata.len(), batches))
 }
 
-/// Reads the body of `object`. Its chunks are checked only when they are read.
+/// How many of a body's bytes [`decode`] needs, if its `start` is long enough to say.
+pub fn metadata_end(start: &[u8]) -> Option<u64> {
+    Some(LENGTH_BYTES as u64 + u64::from(u32::from_le_bytes(*start.first_chunk()?)))
+}
+
+/// Reads the body of `object`, or enough of its start. Its chunks are checked only when they are read.
 pub fn decode(framing: &Framing, object: ObjectId, body: &Bytes) -> Result<Segment, Damaged> {
     const SHORT: Damaged = Damaged("it is cut short");
     let length = u32::from_le_bytes(*body.first_chunk().ok_or(SHORT)?) as usize;

@@ -278,9 +278,9 @@ impl Spiller {
         usage.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
         let resend = Arc::new(Notify::new());
         let users = chunks.iter().map(Arc::downgrade).collect();
-        let overdue = resend.clone();
+        let (overdue, yielding) = (resend.clone(), self.context.mount.yield_to_checkpoint());
         let upload = async move {
-            let permit = turns.acquire_owned().await;
+            let permit = (turns.acquire_owned().await, yielding.await);
             usage.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
             drop(begun);
             // A read's layout must not keep them in memory once nothing else counts them.

@@ -29,7 +29,6 @@ impl Mount {
                     recalled: &[],
                     has_leases: false,
                     may_write: false,
-                    may_be_slowed: false,
                     has_lapsed: state.lapse.is_some(),
                     life: state.life,
                     effects: Effects::default(),

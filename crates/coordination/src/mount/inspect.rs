@@ -65,7 +65,6 @@ impl Shared {
             recalled: &[],
             has_leases: true,
             may_write: false,
-            may_be_slowed: false,
             has_lapsed: state.lapse.is_some(),
             life: state.life,
             effects: Effects::default(),

@@ -12,7 +12,7 @@ use tarn_estate::Estate;
 use tarn_format::{ChunkId, Ino, ObjectId, Totals, WriterId};
 use tarn_host::Task;
 use tarn_upkeep::check_ancestors;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::in_use::{FindHeld, InUse, Registry};
@@ -80,6 +80,8 @@ impl Mount {
             in_use,
             nameless: Default::default(),
             executor: Default::default(),
+            slots_read: Default::default(),
+            lone_upload: Arc::new(Semaphore::new(1)),
             // Names start at random, because a copy of the volume has the same writer ids, and a
             // shared disk cache may already hold the copy's objects.
             finish_releases: Default::default(),
@@ -133,7 +135,7 @@ impl Mount {
         Ok(mount)
     }
 
-    /// Says that the commits from now on are the last, so that a backlog need not slow them.
+    /// Says that the commits from now on are the last, so that they wait for no room in the lanes.
     pub fn begin_unmounting(&self) {
         self.shared.with_state(|state| state.is_unmounting = true);
     }
@@ -297,7 +299,7 @@ async fn superseded(shared: &Shared) {
 /// Waits for as long as a mount may take, which is longer if the store has been setting it back.
 async fn give_up_mounting(shared: &Shared) -> MountError {
     let setup = &shared.setup;
-    sleep(MOUNT_DEADLINE).await;
+    shared.slots_read.stand_still_for(MOUNT_DEADLINE).await;
     // A steward that has no seat waits out the leases of those who have.
     // A mount that polls may be waiting one out too, and so may one that has found its steward stalled.
     let has_lease_to_wait = |state: &mut State| {

@@ -29,7 +29,7 @@ use crate::keeper::Keeper;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
 use crate::news::News;
-use crate::timing::{CHECKPOINTING, COMPLAINT, MOMENT, PIN};
+use crate::timing::{COMPLAINT, MOMENT, PIN};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
@@ -42,8 +42,6 @@ pub(super) enum Lack {
     ReadLease,
     Room,
     Checkpoint,
-    /// The attempt would add this many bytes to lanes that hold too many already.
-    Backlog(usize),
     /// The attempt needs the read leases of sealed mounts to have run out.
     Quiet,
     /// The attempt needs a call in flight to end, as so many have before.
@@ -164,19 +162,11 @@ impl Shared {
         let shared = self;
         let (mut waiting, mut gains) = (None, Gains::default());
         let (mut first_look, mut turns) = (None, 0);
-        let mut may_be_slowed = true;
         loop {
             let (look, outcome) = shared.with_state(|state| {
                 let look = *first_look.get_or_insert(state.next_look());
                 gains.note_grant(state);
-                let outcome = shared.attempt(
-                    state,
-                    is_ready(state),
-                    may_be_slowed,
-                    look,
-                    &gains,
-                    &mut operation,
-                );
+                let outcome = shared.attempt(state, is_ready(state), look, &gains, &mut operation);
                 if outcome.is_err() {
                     // The more turns an operation has lost, the longer its pins last, so it wins
                     // any deadlock between pins.
@@ -216,7 +206,6 @@ impl Shared {
                 turns += u32::from(!gains.pins.is_empty());
                 gains.pins.clear();
             }
-            may_be_slowed &= !matches!(lack, Lack::Backlog(_));
             self.make_up_for(lack, look, &is_ready, &mut gains).await?;
         }
     }
@@ -241,12 +230,6 @@ impl Shared {
             }
             Lack::Room => self.wait_for_steward(look, &State::has_room).await?,
             Lack::Checkpoint => self.wait_for_steward(look, &|state| !state.view.is_full()).await?,
-            Lack::Backlog(bytes) => {
-                // A slow checkpoint slows writers down, but is no reason to fail them.
-                let has_shrunk =
-                    |state: &mut State| (!state.view.is_backlogged_for(bytes)).then_some(());
-                let _ = timeout(CHECKPOINTING, self.until(has_shrunk)).await;
-            }
             Lack::Blocks(missed, generation) => {
                 match self.await_fetch(pin!(missed.0.load(missed.1))).await? {
                     Ok(loaded) => gains.blocks.push(loaded),
@@ -310,7 +293,6 @@ impl Shared {
         self: &Arc<Self>,
         state: &mut State,
         is_ready: bool,
-        may_be_slowed: bool,
         look: Look,
         gains: &Gains<'_>,
         operation: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
@@ -340,14 +322,12 @@ impl Shared {
             recalled: &gains.recalled,
             has_leases: self.setup.may_store,
             may_write,
-            // That goes through many commits in turn, whose bytes programs have already written.
-            may_be_slowed: may_be_slowed && !state.is_unmounting,
             has_lapsed: state.lapse.is_some(),
             life: state.life,
             effects: Effects::default(),
         };
         let result = operation(&mut transaction);
-        let (is_slowed, mut effects) = (transaction.is_slowed(), transaction.effects);
+        let mut effects = transaction.effects;
         if let Some(miss) = effects.miss.take() {
             Err(Lack::Blocks(Box::new((state.view.index.clone(), miss)), state.view.generation))
         } else if effects.writes && !self.setup.may_store {
@@ -356,8 +336,6 @@ impl Shared {
             fail(Unavailable::Lapsed)
         } else if effects.writes && !may_write {
             Err(if state.view.is_full() { Lack::Checkpoint } else { Lack::Room })
-        } else if is_slowed {
-            Err(Lack::Backlog(effects.record.chunk_bytes()))
         } else if effects.awaits_strays {
             Err(Lack::Quiet)
         } else if effects.lacks_lease {

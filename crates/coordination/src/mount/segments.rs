@@ -102,6 +102,8 @@ impl Shared {
         lane.record(&estate);
         state.record_writer();
         drop(landing);
+        let batches = settled.iter().flat_map(|stored| &stored.batches);
+        let bytes = batches.map(|durable| durable.batch.chunk_bytes()).sum();
         let outbox = &mut state.writer.as_mut().expect("just seen").outbox;
         for stored in settled {
             // A batch that is no longer in the outbox was stored first by another lane. It may have
@@ -116,6 +118,7 @@ impl Shared {
                 session.sender.send(&ToSteward::Stored(stored));
             }
         }
+        state.note_reported(bytes);
         self.progress.notify_waiters();
         self.dispatch(state);
     }

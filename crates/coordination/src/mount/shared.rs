@@ -10,13 +10,14 @@ use tarn_chunks::Reader;
 use tarn_format::Ino;
 use tarn_host::Task;
 use tarn_store::LeaseInForce;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use super::in_use::Registry;
 use super::liveness::Liveness;
 use super::nameless::Nameless;
 use super::state::State;
 use crate::election::Event;
+use crate::lane::SlotsRead;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
 use crate::{Setup, steward};
@@ -57,6 +58,9 @@ pub(super) struct Shared {
     pub(super) finish_releases: OnceLock<FinishReleases>,
     pub(super) executor: OnceLock<Executor>,
     pub(super) next_name: AtomicU64,
+    pub(super) slots_read: SlotsRead,
+    /// See [`Mount::yield_to_checkpoint`].
+    pub(super) lone_upload: Arc<Semaphore>,
 }
 
 /// News for the task that runs the election, and the steward if that is here.

@@ -12,6 +12,7 @@ use tarn_format::{Epoch, Head, Ino, Key, KeyRange, Term, WriterId};
 use tarn_host::{Moment, Secret, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::backlog::{Standstill, Window};
 use super::budget::Budget;
 use super::bursts::Bursts;
 use super::deputy::Kept;
@@ -130,6 +131,8 @@ pub(super) struct State {
     pub(super) took_office_unseated: bool,
     /// Whether, as it was starting, a steward's machine answered and its process did not.
     pub(super) has_found_stall: bool,
+    pub(super) window: Window,
+    pub(super) standstill: Option<Standstill>,
     /// The last commits are being made, which comes before leaving.
     pub(super) is_unmounting: bool,
     /// It is leaving or has left, either for good or to sleep.
@@ -233,6 +236,8 @@ impl State {
             mount_failure: None,
             took_office_unseated: false,
             has_found_stall: false,
+            window: Window::default(),
+            standstill: None,
             is_unmounting: false,
             is_leaving: false,
             dormancy: Dormancy::Awake,

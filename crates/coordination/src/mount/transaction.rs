@@ -48,8 +48,6 @@ pub struct Transaction<'a> {
     pub(super) recalled: &'a [Ino],
     pub(super) has_leases: bool,
     pub(super) may_write: bool,
-    /// Whether it has yet to wait for a backlog of chunks, which it does at most once.
-    pub(super) may_be_slowed: bool,
     pub(super) has_lapsed: bool,
     pub(super) life: Life,
     pub(super) effects: Effects,
@@ -302,16 +300,11 @@ impl Transaction<'_> {
     pub fn confirm(&self) -> Result<(), Incomplete> {
         // This must fail for every reason for which `Shared::attempt` throws an attempt away.
         let effects = &self.effects;
-        if effects.lacks_anything() || (effects.writes && !self.may_write) || self.is_slowed() {
+        if effects.lacks_anything() || (effects.writes && !self.may_write) {
             Err(Incomplete(()))
         } else {
             Ok(())
         }
-    }
-
-    /// Whether the attempt must wait for a checkpoint, because of the chunks that it adds.
-    pub(super) fn is_slowed(&self) -> bool {
-        self.may_be_slowed && self.view.is_backlogged_for(self.effects.record.chunk_bytes())
     }
 
     /// Confirms the attempt, and takes a stake in this mount's right to write.

@@ -25,12 +25,6 @@ use crate::weight::Weight;
 /// Writers wait for a checkpoint while the uncheckpointed changes weigh this much. Every mount
 /// holds them in memory, and a newcomer is sent them in one message.
 const UNCHECKPOINTED_BYTES_MAX: usize = 32 << 20;
-/// Commits of file bytes wait for a checkpoint while the lanes hold this many. A resuming mount
-/// waits until they have been moved, a new steward reads them all, and a fast log puts them at risk.
-const BACKLOG_BYTES_MAX: usize = 64 << 20;
-/// A commit of less than this waits only at twice that backlog, so that a large copy does not hold
-/// up an editor.
-const SMALL_COMMIT_BYTES: usize = 64 << 10;
 
 /// Which index a lookup was made in. An object may be deleted once a later one has replaced it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,14 +134,9 @@ impl View {
         self.weight.metadata.max(self.told_weight.metadata) >= UNCHECKPOINTED_BYTES_MAX
     }
 
-    /// Whether a transaction that would add `bytes` of chunks to the lanes should wait for one.
-    pub(super) fn is_backlogged_for(&self, bytes: usize) -> bool {
-        let backlog = self.weight.chunks.max(self.told_weight.chunks);
-        match bytes {
-            0 => false,
-            1..SMALL_COMMIT_BYTES => backlog >= 2 * BACKLOG_BYTES_MAX,
-            _ => backlog >= BACKLOG_BYTES_MAX,
-        }
+    /// The bytes of files that the lanes hold, as far as this mount has heard.
+    pub(super) fn backlog(&self) -> usize {
+        self.weight.chunks.max(self.told_weight.chunks)
     }
 
     pub(super) fn has_applied(&self, batch: BatchId) -> bool {

@@ -182,6 +182,10 @@ impl Chores {
             self.garbage.retry_pinned(context.renewal.head().revision);
             return self.stage(compacted.apply(&self.manifest), 0, Vec::new(), context);
         }
+        if self.checkpointing.has_parts_left() {
+            let (manifest, frozen_runs) = (self.manifest.clone(), self.compaction.frozen_runs());
+            return self.checkpointing.start_part(manifest, frozen_runs, context);
+        }
         let compaction_is_due = self.compaction_is_due(context.peers);
         self.collections.begin();
         if !self.is_working() {
@@ -262,6 +266,7 @@ impl Chores {
                 if !revision.stranded.iter().all(|it| is_within(&watermarks, *it)) =>
             {
                 self.checkpointing.failed(context.now);
+                self.checkpointing.forgo_parts();
             }
             Finished::Checkpoint { revision: Ok(revision), batches, watermarks } => {
                 self.checkpointing.succeeded();

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::job::{Action, Event, Finished, Job, Summoned, Wanted};
 use super::{End, Facts, Steward, Term};
 use crate::head::{self, Precedence, Swap};
-use crate::lane::{Lane, Mandate};
+use crate::lane::{Lane, Mandate, SlotsRead};
 use crate::message::{Greeting, ToMount, ToSteward, Whereabouts, split};
 use crate::{Setup, timing};
 
@@ -36,6 +36,7 @@ struct Driver {
     upkeep: Upkeep,
     epoch: Epoch,
     mandate: Mandate,
+    slots_read: SlotsRead,
     events: Mailbox,
 }
 
@@ -120,6 +121,7 @@ impl StewardHandle {
     pub(crate) fn start(
         setup: Setup,
         reader: Reader,
+        slots_read: SlotsRead,
         term: Term,
         ended: impl FnOnce() + Send + 'static,
     ) -> Self {
@@ -140,6 +142,7 @@ impl StewardHandle {
             events: events.clone(),
             setup,
             reader,
+            slots_read,
             epoch,
         };
         let steward = Steward::new(driver.facts(None), term, host.random());
@@ -347,6 +350,7 @@ impl Driver {
             writer,
             host: self.setup.host.clone(),
             mandate: self.mandate.clone(),
+            slots_read: self.slots_read.clone(),
         }
     }
 }

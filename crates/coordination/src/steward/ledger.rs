@@ -1,6 +1,6 @@
 //! The durable batches that are not yet in the index, in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tarn_format::{BatchId, DurableBatch, Member, ObjectId, QuotaKey, WriterId};
 
@@ -21,6 +21,8 @@ pub(super) struct Ledger {
     dismissed: VecDeque<Watermark>,
     /// The batches that have been published, each after all that it depends on.
     tail: Vec<DurableBatch>,
+    /// The segments that hold second copies of the tail's batches.
+    copies: Vec<(BatchId, ObjectId)>,
     totals: Totals,
     pub(super) omissions: Omissions,
 }
@@ -77,16 +79,26 @@ impl Ledger {
     }
 
     /// How far each writer is checkpointed once only the tail's first `count` batches are.
+    ///
+    /// No segment with any copy of a later batch is, since a mount may be reading that batch's chunks there.
     pub(super) fn watermarks_after(&self, count: usize) -> Vec<Watermark> {
         let mut watermarks = self.watermarks.clone();
-        for DurableBatch { batch, segment, .. } in &self.tail[count..] {
-            let BatchId { writer, sequence } = batch.id;
+        let later = &self.tail[count..];
+        for BatchId { writer, sequence } in later.iter().map(|durable| durable.batch.id) {
             watermarks.entry(writer).and_modify(|it| it.sequence = it.sequence.min(sequence - 1));
-            if let ObjectId::Segment { writer, slot } = *segment {
+        }
+        let copies = self.copies_of(later).map(|(_, segment)| segment);
+        for segment in later.iter().map(|durable| durable.segment).chain(copies) {
+            if let ObjectId::Segment { writer, slot } = segment {
                 watermarks.entry(writer).and_modify(|it| it.slot = it.slot.min(slot - 1));
             }
         }
         watermarks.into_values().collect()
+    }
+
+    fn copies_of(&self, batches: &[DurableBatch]) -> impl Iterator<Item = (BatchId, ObjectId)> {
+        let ids = BTreeSet::from_iter(batches.iter().map(|durable| durable.batch.id));
+        self.copies.iter().copied().filter(move |(batch, _)| ids.contains(batch))
     }
 
     /// Whether the index holds all that is known of `member`'s lane and batches.
@@ -118,6 +130,7 @@ impl Ledger {
 
     pub(super) fn take_checkpointed(&mut self, count: usize) -> Vec<DurableBatch> {
         let uncheckpointed = self.tail.split_off(count);
+        self.copies = self.copies_of(&uncheckpointed).collect();
         self.totals = Totals::default();
         uncheckpointed.iter().for_each(|durable| self.totals.add(durable));
         let mut needless = self.omissions.note_checkpoint(uncheckpointed.len());
@@ -160,6 +173,7 @@ impl Ledger {
                 self.tail.push(durable);
             } else {
                 tracing::trace!("ignoring a second copy of a batch");
+                self.copies.push((durable.batch.id, durable.segment));
             }
         }
         Ok(self.tail[start..].to_vec())
@@ -177,5 +191,45 @@ impl Totals {
         self.weight = self.weight + Weight::of(batch);
         self.metadata_size += batch.metadata_size();
         self.changes_accounts |= batch.keys_in(&QuotaKey::all()).next().is_some();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tarn_format::Batch;
+
+    use super::*;
+
+    const AUTHOR: WriterId = WriterId(1);
+    const CARRIER: WriterId = WriterId(2);
+
+    /// Reports a `slot` of the lane of `writer`, which holds the author's batch of that `sequence`.
+    fn store(ledger: &mut Ledger, writer: WriterId, slot: u64, sequence: u64) {
+        let (id, changes, chunks) = (BatchId { writer: AUTHOR, sequence }, Vec::new(), Vec::new());
+        let batch = Arc::new(Batch { id, stamp: sequence, changes, chunks, freed_bytes: 0 });
+        let segment = ObjectId::Segment { writer, slot };
+        let batches = vec![DurableBatch { batch, segment, payload_offset: 0 }];
+        let batches = ledger.advance_lane(writer, vec![Stored { slot, batches }]).unwrap();
+        ledger.publish(batches).unwrap();
+    }
+
+    #[test]
+    fn a_part_of_a_checkpoint_keeps_every_copy_of_the_later_batches() {
+        let mut ledger = Ledger::default();
+        for writer in [AUTHOR, CARRIER] {
+            ledger.watermarks.insert(writer, Watermark { writer, sequence: 0, slot: 0 });
+        }
+        (1..=3).for_each(|number| store(&mut ledger, AUTHOR, number, number));
+        store(&mut ledger, CARRIER, 1, 1);
+        store(&mut ledger, CARRIER, 2, 3);
+        let slots_after = |ledger: &Ledger, count| {
+            Vec::from_iter(ledger.watermarks_after(count).iter().map(|it| it.slot))
+        };
+        assert_eq!(slots_after(&ledger, 1), [1, 1]);
+        ledger.take_checkpointed(1);
+        assert_eq!(slots_after(&ledger, 1), [2, 1]);
+        assert_eq!(slots_after(&ledger, 2), [3, 2]);
     }
 }

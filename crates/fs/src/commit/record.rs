@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use tarn_coordination::Transaction;
+use tarn_coordination::{LaneRoom, Transaction};
 use tarn_format::{Attributes, ChunkId, Extent, Ino, Key, ObjectId, Part, Time, Usage};
 
 use crate::error::require;
@@ -18,6 +18,7 @@ use crate::{Result, baseline, inode, privileges, usage};
 pub(super) struct Prepared {
     /// A chunk for each piece in memory, in the order of the file.
     pub(super) inline: Vec<(ChunkId, Bytes)>,
+    pub(super) _room: LaneRoom,
     pub(super) packs: Vec<(ObjectId, u64)>,
     /// Present if the commit is wholesale.
     pub(super) next_generation: Option<NextGeneration>,

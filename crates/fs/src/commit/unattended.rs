@@ -8,8 +8,8 @@ use std::pin::pin;
 use tarn_coordination::Transaction;
 use tarn_format::{Attributes, Ino, ObjectId};
 
+use super::Commits;
 use super::record::{Prepared, write_record};
-use super::{Commits, INLINE_BYTES_MAX};
 use crate::error::require;
 use crate::marking::Commit;
 use crate::open::{OpenFile, Seen};
@@ -41,15 +41,17 @@ impl Commits {
         if !is_due(&file) {
             return Ok(true);
         }
-        let (earlier, mut call) = loop {
+        let (earlier, mut call, room) = loop {
             let parts = file.staged.lock().split_at_call();
             match parts {
                 None => return Ok(false),
                 Some((earlier, _)) if earlier.changes_only_times() => return Ok(true),
-                Some((earlier, _)) if earlier.memory_bytes() > INLINE_BYTES_MAX => {
-                    self.spiller.spill(&file)?
+                Some((earlier, call)) => {
+                    match self.context.mount.room_in_lanes(earlier.memory_bytes()).await {
+                        Some(room) => break (earlier, call, room),
+                        None => self.spiller.spill(&file)?,
+                    }
                 }
-                Some(parts) => break parts,
             }
         };
         self.context.require_writer(earlier.life)?;
@@ -61,7 +63,8 @@ impl Commits {
             }
         }
         let contents = earlier.in_memory();
-        let prepared = Prepared { inline: self.encode(contents)?, packs, next_generation: None };
+        let prepared =
+            Prepared { inline: self.encode(contents)?, _room: room, packs, next_generation: None };
         self.retake_token(&file).await?;
         if !self.commit_part(&file, (&earlier, &prepared), call).await? {
             return Ok(false);

@@ -2,7 +2,7 @@
 import os
 import threading
 
-FILES, SIZE = 48, 2 << 20
+FILES, SIZE = 128, 768 << 10
 
 
 def run(rig):
@@ -17,7 +17,7 @@ def run(rig):
     a, content = rig.mount("a", env=rig.proxy(hold_checkpoints)), os.urandom(SIZE)
     for index in range(FILES):
         # Checkpoints go on once a close has waited for them.
-        (timer := threading.Timer(2, has_backlog.set)).start()
+        (timer := threading.Timer(1, has_backlog.set)).start()
         (a / str(index)).write_bytes(content)
         timer.cancel()
     has_backlog.set()

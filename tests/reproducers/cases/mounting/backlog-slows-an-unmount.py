@@ -1,10 +1,10 @@
-"""While checkpoints are behind, a commit waits for up to 10 s. Those waits do not add up when a daemon stops with files open."""
+"""While checkpoints are behind, a commit waits for up to 2 s. Those waits do not add up when a daemon stops with files open."""
 import os
 import signal
 import threading
 import time
 
-TIMEOUT, FILES, SIZE = 200, 6, 1 << 20
+TIMEOUT, FILES, SIZE = 200, 24, 256 << 10
 
 
 def run(rig):
@@ -18,8 +18,8 @@ def run(rig):
 
     rig.mount("steward", env=rig.proxy(hold_checkpoints))
     a, content = rig.mount("a"), os.urandom(SIZE)
-    for index in range(32):
-        (a / f"backlog{index}").write_bytes(os.urandom(2 << 20))
+    for index in range(86):
+        (a / f"backlog{index}").write_bytes(os.urandom(768 << 10))
     for index in range(FILES):
         os.write(os.open(a / str(index), os.O_WRONLY | os.O_CREAT), content)
     start = time.monotonic()

@@ -1,4 +1,4 @@
-"""While checkpoints are behind, a commit waits for up to 10 s. A mount that is back from a cut runs its voided commits again side by side, so those waits do not add up."""
+"""While checkpoints are behind, a commit waits for room in the lanes. A mount that is back from a cut runs its voided commits again with no such waits."""
 import os
 import subprocess
 import threading
@@ -40,8 +40,8 @@ def run(rig):
     is_armed.set()
     os.stat(steward / "own" / "0")
     assert has_begun.wait(20), "no checkpoint began"
-    for index in range(32):
-        (steward / f"backlog{index}").write_bytes(os.urandom(2 << 20))
+    for index in range(86):
+        (steward / f"backlog{index}").write_bytes(os.urandom(768 << 10))
     cutter.communicate(b"flush ruleset\n")
     time.sleep(3)
     has_backlog.set()

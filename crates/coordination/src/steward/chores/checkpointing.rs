@@ -1,4 +1,7 @@
-//! When to checkpoint the lanes into the index.
+//! When to checkpoint the lanes into the index, and how much of them.
+//!
+//! A long tail goes in *parts*, each of which reaches the head before the next begins. So a change of steward loses at
+//! most one part's work, and writers get room as each ends.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +15,8 @@ use crate::timing;
 /// These bound what a mount must read after a crash, and what every mount keeps in memory.
 const UNCHECKPOINTED_SLOTS_MAX: u64 = 160;
 const UNCHECKPOINTED_BYTES_MAX: usize = 16 << 20;
+/// A part ends with the segment in which its files' bytes reach this.
+const PART_BYTES: usize = 2 * UNCHECKPOINTED_BYTES_MAX;
 
 pub(super) struct Checkpointing {
     running: Option<Running>,
@@ -20,8 +25,10 @@ pub(super) struct Checkpointing {
     pub(super) is_wanted: bool,
     /// No checkpoint starts by itself before this.
     pub(super) not_before: Moment,
-    /// How many of the tail's batches the next takes, if not all.
+    /// How many of the tail's batches the next takes, if not a part's worth.
     limit: Option<usize>,
+    /// How many batches are left for its later parts, of the tail with which the present checkpoint began.
+    left: usize,
 }
 
 impl Checkpointing {
@@ -32,6 +39,7 @@ impl Checkpointing {
             is_wanted: false,
             not_before: now,
             limit: None,
+            left: 0,
         }
     }
 
@@ -63,8 +71,25 @@ impl Checkpointing {
     /// Adds the ledger's tail to `manifest`, leaving alone the runs that a compaction has frozen.
     pub(super) fn start(&mut self, manifest: Manifest, frozen_runs: usize, context: &mut Context) {
         (self.uncheckpointed_since, self.is_wanted) = (None, false);
+        self.left = context.ledger.tail().len();
+        self.start_part(manifest, frozen_runs, context);
+    }
+
+    pub(super) fn has_parts_left(&self) -> bool {
+        self.left > 0
+    }
+
+    /// The same for the next part of the checkpoint that has begun.
+    pub(super) fn start_part(
+        &mut self,
+        manifest: Manifest,
+        frozen_runs: usize,
+        context: &mut Context,
+    ) {
         let tail = context.ledger.tail();
-        let count = self.limit.take().unwrap_or(tail.len());
+        let count = self.limit.map_or_else(|| part_length(tail), |limit| limit.min(tail.len()));
+        self.left = if self.limit.take().is_some() { 0 } else { self.left.saturating_sub(count) };
+        tracing::debug!(count, left = self.left, "starting a checkpoint");
         self.running = Some(context.actions.start(Job::Checkpoint {
             manifest,
             tail: tail[..count].to_vec(),
@@ -79,14 +104,32 @@ impl Checkpointing {
         self.limit = tail.iter().position(is_lost).filter(|count| *count > 0);
     }
 
+    /// Has the next checkpoint take the whole tail.
+    pub(super) fn forgo_parts(&mut self) {
+        self.limit = Some(usize::MAX);
+    }
+
     pub(super) fn succeeded(&mut self) {
         self.running = None;
     }
 
     /// The next checkpoint is due as soon as the store has had a rest.
     pub(super) fn failed(&mut self, now: Moment) {
-        self.running = None;
+        (self.running, self.left) = (None, 0);
         self.not_before = now + 2 * timing::RESPITE;
         self.uncheckpointed_since = Some(Moment::default());
     }
+}
+
+/// How many of the `tail`'s batches make its first part.
+fn part_length(tail: &[DurableBatch]) -> usize {
+    let (mut count, mut bytes) = (0, 0);
+    for segment in tail.chunk_by(|one, next| one.segment == next.segment) {
+        if bytes >= PART_BYTES {
+            break;
+        }
+        count += segment.len();
+        bytes += segment.iter().map(|durable| durable.batch.chunk_bytes()).sum::<usize>();
+    }
+    count
 }
