@@ -142,6 +142,8 @@ pub(crate) struct OpenFiles {
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     /// Those that have been removed, and whose locks an heir might still have to end.
     releasing: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
+    /// Those of either kind that have ever had [`OpenFile::has_failed_unheard`].
+    failed_unheard: Mutex<BTreeSet<Handle>>,
     inodes: Sharded<Ino, OpenInode>,
     /// The threads whose CREATE has been made to start again, and that have not come to a file since.
     restarted: Sharded<Thread, ()>,
@@ -160,6 +162,7 @@ impl OpenFiles {
         Self {
             files,
             releasing: Mutex::default(),
+            failed_unheard: Mutex::default(),
             inodes: sharded(),
             restarted: sharded(),
             is_stopping,
@@ -198,11 +201,17 @@ impl OpenFiles {
     pub(crate) fn left_to_release(&self) -> Vec<(Handle, Arc<OpenFile>)> {
         let releasing = self.releasing.lock();
         let is_kept = |file: &OpenFile| file.has_failed_unheard.load(Ordering::Relaxed);
-        releasing
-            .iter()
-            .filter(|(_, file)| is_kept(file))
-            .map(|(it, file)| (*it, file.clone()))
-            .collect()
+        let kept =
+            |it: &Handle| Some((*it, releasing.get(it).filter(|file| is_kept(file))?.clone()));
+        self.failed_unheard.lock().iter().filter_map(kept).collect()
+    }
+
+    /// Notes whether a close has failed to commit, and its program may not know.
+    pub(crate) fn note_close(&self, (handle, file): (Handle, &OpenFile), has_failed_unheard: bool) {
+        if has_failed_unheard {
+            self.failed_unheard.lock().insert(handle);
+        }
+        file.has_failed_unheard.store(has_failed_unheard, Ordering::Relaxed);
     }
 
     pub(crate) fn find(&self, is_wanted: impl Fn(&OpenFile) -> bool) -> Option<Arc<OpenFile>> {

@@ -112,6 +112,7 @@ impl OpenFiles {
     /// Call this once the release of `handle` is over.
     pub(crate) fn record_end(&self, handle: Handle) {
         self.releasing.lock().remove(&handle);
+        self.failed_unheard.lock().remove(&handle);
         self.estate().remove(Section::File, handle.0);
     }
 
@@ -126,6 +127,7 @@ impl OpenFiles {
             // They end with this daemon.
             is_stopping: _,
             restarted: _,
+            failed_unheard: _,
             released: _,
             oversight: _,
         } = self;
