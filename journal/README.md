@@ -51,6 +51,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What gives way at five times the load?](five-times-the-load.md) | Round trips, and not the bytes that we blamed. |
 | [Why did the close after an fsync wait for a second PUT?](close-after-fsync.md) | It took any `mkdir` for a change of its path. |
 | [Why did a backlog replace one steward after another?](backlogs.md) | Each sent every mount every batch, compared all requests with each other, and blamed others for its own queue. |
+| [What keeps the lanes short?](lanes-backlog.md) | A commit that gets no room goes in a pack. That alone did not save a slow link. |
 | [Can a change wait without the kernel's locks?](before-the-locks.md) | In the check of permissions before them: by looking ahead for a lease, and by starting again for a stalled writer. |
 | [What if every mount writes one file?](hot-files.md) | A mount's waiting writers share one turn. The same failed for renames. |
 | [Must each second copy be a packet?](grouped-copies.md) | Not in a run, whose kernel keeps them for 5 ms. |

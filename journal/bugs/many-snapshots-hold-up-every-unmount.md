@@ -1,0 +1,13 @@
+# Many snapshots held up every unmount
+
+**Found by** an independent hunt through e47d27c6.
+
+**How it showed.** With 1,000 snapshots of different states, an unmount that had a pack to delete took a minute, and gave up on leaving in good order.
+
+**Cause.** A deletion walked the whole index of every pin, one after another.
+
+**Fix.** Pins share most of their runs, so each run is read once, side by side, for the objects that it mentions (`upkeep/src/mentions.rs`). A pack in the pin's pack table is used, and one that no run mentions is not. Only any other takes a walk. That unmount took 7.5 s.
+
+**Left.** A purge's last check still walks each pin, since it must know that every one can be followed.
+
+**Test.** The case of this name, which is a long one.

@@ -1,0 +1,50 @@
+# Bounding the lanes
+
+**Problem.** A commit of up to 4 MiB travels in its segment, and one steward must move all such bytes into packs. Many mounts can add them faster than that. A commit waited ten seconds for a checkpoint and then went ahead, so each writing thread could add 4 MiB in that time for ever.
+An independent hunt found 930 MB in the lanes of 25 mounts, `EIO` with no fault on slow links, and a volume that could not be mounted after a crash.
+
+The figures here are rough: single runs, with every daemon on the same four cores of a busy machine.
+
+## Room, or a pack
+
+| Option | Verdict |
+| --- | --- |
+| Wait for as long as it takes. | Not built. A stuck checkpoint would fail every close after 40 s. |
+| Give each mount a fixed share of the limit. | Not built. It needs no news of the others, but the one busy mount among 25 would get 2.5 MiB for each checkpoint. |
+| Have the steward grant room. | Not built. It takes a message that the last release lacks. |
+| Go by the backlog that the mount knows of, and keep what it has added since within a window. | Chosen. |
+
+An answer to a heartbeat comes after the news of every batch that the steward had by then. So it serves as the acknowledgement, and a mount whose window is a quarter full sends one early. A selective mount is told the weight at the steward's next review, which can be 17 ms later.
+
+A commit that gets no room puts its bytes in a pack, as a larger file does. One under 1 MiB first waits 2 s, since a pack each would multiply the requests and leave a compaction as many packs to gather.
+An unmount's small commits are let in regardless. They are made in turn, and are at most the 64 MiB that a mount keeps staged.
+
+## The bound was not enough
+
+Eight mounts with twelve threads each saved files of 3 MiB over links of 80 Mbit/s.
+
+| Build | Outcome |
+| --- | --- |
+| A limit of 64 MiB, with parts and a short recovery | `EIO`, with only 78 MiB in the lanes. |
+| And the steward's mount sends one pack at a time while a mount is suspended | `EIO`, with 90 MiB. |
+| And while a checkpoint is 5 s late, with a limit of 16 MiB for commits of 1 MiB or more | No error. Suspensions lasted up to 15 s. |
+
+We had guessed that the size of the backlog was the whole trouble. But one part of 32 MiB took **66 s** beside its own mount's twelve uploads, and 8 s once they made way. A suspended mount waits for that. The last two changes were not run apart.
+
+**Still there:** links that are full and drop packets lose heartbeats too, so that run had 13 stewards.
+
+**Not built:** letting a suspended mount resume before its bytes have moved, by listing its segments as stranded. That would end the wait, but forks, points and a fast log all treat a stranded segment as a rare mishap.
+
+## Parts
+
+A part is a prefix of the tail, and so is a checkpoint that might have begun earlier, but for one thing. A batch can be in two lanes, and a mount may be reading its chunks from the copy that the steward ignored. So a part keeps every slot with any copy of a later batch (`steward/ledger.rs`).
+The model has the rule as `KeepSlotsOfLaterParts`. It has no chunks, so the reason for keeping second copies rests on a unit test.
+
+A part ends with a segment. If it still strands one that it does not wholly cover, the next checkpoint takes the whole tail.
+
+## Recovery
+
+A segment begins with the length of its metadata, so a ranged read is enough, and a second if that is long. A lane's first reads share 1 MiB. So the usual short lane is still read whole, and its files are in the cache for whoever resumes.
+
+A mount gives up 25 s after its recovery last read a later slot. Counting requests would not do, since a damaged lane is read again every second.
+A mount that is waiting for another's recovery sees none of that, and gives up as before. Commands that read the lanes without a steward, such as `tarn fsck`, still read segments whole.
