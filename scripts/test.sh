@@ -59,7 +59,7 @@ else
     waiting_reproducers
     step busy-reproducers failed_cases reproducers busy
     # Side by side they would starve each other, which is not the fault that they are about.
-    for scenario in calm kills zombie pauses cuts store damage readers variety flags handovers imports blackouts batches logs stalls fast-log runs tables history upgrades replacements; do
+    for scenario in calm drafts kills zombie pauses cuts store damage readers variety flags handovers imports blackouts batches logs stalls fast-log runs tables history upgrades replacements; do
         step "checker-$scenario" broken_promises checker 10m --mounts 4 "$scenario"
     done
 fi

@@ -19,6 +19,18 @@ def threads(pid):
         return []
 
 
+def every_pid():
+    return [int(name) for name in os.listdir("/proc") if name.isdigit()]
+
+
+def descriptors(thread):
+    """Its links under /proc, any of which may have gone by now."""
+    try:
+        return list(Path(f"/proc/{thread}/fd").iterdir())
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
 def state(thread):
     """As `ps` shows it, or "Z" once it has gone."""
     return proc(thread, "stat").rpartition(")")[2][1:2] or "Z"

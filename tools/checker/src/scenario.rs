@@ -59,8 +59,9 @@ pub(crate) struct Scenario {
 }
 
 /// Short enough for CI when run side by side.
-pub(crate) const SHORT_SET: [&str; 22] = [
+pub(crate) const SHORT_SET: [&str; 23] = [
     "calm",
+    "drafts",
     "kills",
     "zombie",
     "pauses",

@@ -4,6 +4,7 @@ import os
 import subprocess
 from pathlib import Path
 
+from processes import every_pid, proc
 from rig import sh
 from secrecy import key_file
 
@@ -47,6 +48,7 @@ def run(rig):
     for env in mistakes:
         shown.append((done := rig.tarn("create", "s3://b/other", env=env)).stderr)
         rig.expect(done.returncode == 1 and "key" in done.stderr, f"{env} gave {done}")
-    shown += [path.read_text(errors="replace") for path in [*rig.home.glob("*.log"), *Path("/proc").glob("[0-9]*/cmdline"), Path("/proc/mounts")]]
+    shown += [path.read_text(errors="replace") for path in [*rig.home.glob("*.log"), Path("/proc/mounts")]]
+    shown += [proc(pid, "cmdline") for pid in every_pid()]
     for form in raw.hex(), base64.b64encode(raw).decode(), str(list(raw)):
         rig.expect(not any(form in text for text in shown), "the key is shown")

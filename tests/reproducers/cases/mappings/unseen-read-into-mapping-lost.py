@@ -10,8 +10,8 @@ import mmap
 import os
 import subprocess
 import threading
-import time
-from pathlib import Path
+
+from processes import await_any_stack
 
 PART = 1 << 20
 AIO = r"""
@@ -53,9 +53,7 @@ def run(rig):
             rig.pause("b")
             reader = threading.Thread(target=read, args=(pages,))
             reader.start()
-            tasks = Path("/proc/self/task")
-            while not any("fuse_direct_io" in (task / "stack").read_text() for task in tasks.iterdir()):
-                time.sleep(0.01)
+            await_any_stack(os.getpid(), "fuse_direct_io")
             meanwhile()
             rig.resume("b")
             reader.join()

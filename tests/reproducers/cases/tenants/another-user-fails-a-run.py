@@ -3,7 +3,8 @@ import mmap
 import os
 import resource
 import subprocess
-from pathlib import Path
+
+from processes import every_pid, proc
 
 SIZE, RLIMIT_LOCKS = 8 << 20, 10
 
@@ -21,8 +22,8 @@ def run(rig):
         assert job.stdout.readline() == "started\n", job.stderr.read()
 
         def lose_a_write():
-            files = [it for it in Path("/proc").glob("[0-9]*/limits") if it.parent.stat().st_uid == 1000]
-            limits = [it.read_text().split("Max file locks")[1].split()[0] for it in files]
+            texts = [proc(pid, "limits") for pid in every_pid() if "\nUid:\t1000\t" in proc(pid, "status")]
+            limits = [it.split("Max file locks")[1].split()[0] for it in texts if it]
             tag, = {int(it) % (1 << 63) for it in limits if it != "unlimited"}  # A keeper adds the top bit.
             if not os.environ.get("CONTROL"):
                 resource.setrlimit(RLIMIT_LOCKS, (tag, resource.RLIM_INFINITY))

@@ -1,11 +1,11 @@
 """The ids of one rootless container have one share of the daemon's threads between them."""
-import contextlib
 import ctypes
 import os
 import subprocess
 import threading
 import time
-from pathlib import Path
+
+from processes import proc, threads
 
 libc = ctypes.CDLL(None)
 
@@ -36,9 +36,6 @@ def run(rig):
     for user in range(3):
         rig.tenant(user, stall, namespace)
     time.sleep(2)
-    waiting = 0
-    for name in Path(f"/proc/{rig.pids['a']}/task").glob("*/comm"):
-        with contextlib.suppress(OSError):
-            waiting += name.read_text() == "own-call\n"
+    waiting = sum(proc(thread, "comm") == "own-call\n" for thread in threads(rig.pids["a"]))
     rig.expect(waiting < 200, f"{waiting} threads wait for one container's writes")
     rig.kill("stalled")

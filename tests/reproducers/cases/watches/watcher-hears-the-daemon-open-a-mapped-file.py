@@ -5,7 +5,8 @@ import mmap
 import os
 import struct
 import time
-from pathlib import Path
+
+from processes import descriptors, threads
 
 OPEN, CLOSE_NOWRITE = 0x20, 0x10
 
@@ -19,7 +20,7 @@ def run(rig):
     assert libc.inotify_add_watch(watcher, bytes(a / "file"), OPEN | CLOSE_NOWRITE) > 0
 
     def is_kept():
-        for link in Path(f"/proc/{rig.pids['a']}/task").glob("*/fd/*"):
+        for link in (link for thread in threads(rig.pids["a"]) for link in descriptors(thread)):
             with contextlib.suppress(OSError):
                 if os.readlink(link) == "/file" and not int((link.parents[1] / "fdinfo" / link.name).read_text().split()[3], 8) & os.O_PATH:
                     return True
