@@ -16,7 +16,7 @@ use tarn_upkeep::check_ancestors;
 use self::objects::References;
 use self::tree::Tree;
 use crate::history::reopen;
-use crate::stored_view::{Attempts, StoredView};
+use crate::stored_view::{Attempts, StoredView, current_head};
 use crate::{Problem, VolumeError};
 
 const WRONG_SIZE: Damaged = Damaged("it is not as long as it was");
@@ -109,6 +109,12 @@ pub async fn fsck(host: HostRef, mut store: Store, depth: Depth) -> Result<Repor
         // A point is not pinned for this, since a check writes nothing.
         if store.is_head_fixed() && !problems.is_empty() {
             store = reopen(&store).await?;
+        }
+        // A detach or a deletion changes the head before it takes the pin.
+        if problems.iter().any(|it| matches!(it, Problem::Unpinned(_)))
+            && current_head(&store).await?.kinship != view.head.kinship
+        {
+            continue;
         }
         if !attempts.should_repeat(&store, &view, &problems).await? {
             return Ok(report);

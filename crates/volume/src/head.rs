@@ -11,6 +11,7 @@ use crate::first_contact::read_first;
 
 /// For the spare copies of its PUTs.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+const REREADS_MAX: usize = 2;
 
 /// Fails if the volume was destroyed between two reads of its head, and another made in its place.
 /// Relatives have one volume id, so that alone does not tell.
@@ -59,8 +60,15 @@ pub(crate) fn new_keys(
     }
 }
 
+/// A head that seems damaged is read again, since commands take other bytes than they expect for a rival's work.
 pub(crate) async fn read_head(store: &Store) -> Result<Option<Object>, StoreError> {
-    read_first(store, Head::KEY).await
+    let mut stored = read_first(store, Head::KEY).await?;
+    for _ in 0..REREADS_MAX {
+        let decoded = stored.as_ref().map(|it| Head::decode_in_any_phase(&it.bytes));
+        let Some(Err(HeadError::Damaged(_))) = decoded else { break };
+        stored = read_first(store, Head::KEY).await?;
+    }
+    Ok(stored)
 }
 
 /// Writes `next` if the head is still as it was `found`, and returns what is then there.

@@ -49,7 +49,7 @@ mod state;
 mod stored_view;
 
 pub use abandonment::await_solitude;
-pub use access::check_access;
+pub use access::{Writing, check_access};
 pub use catalogue::{ListedVolume, VolumeState, list_forks, list_volumes};
 pub use copy::{Copied, copy};
 pub use create::{Settings, create};

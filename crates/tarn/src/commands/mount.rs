@@ -33,7 +33,7 @@ use tarn_fs::{Filesystem, Options};
 use tarn_fuse::{Bequest, Deposit, Lack, Mount, MountOptions};
 use tarn_store::{Store, StoreError};
 use tarn_system::TlsNetwork;
-use tarn_volume::{Hold, check_at_rest, first_contact, guarded_path};
+use tarn_volume::{Hold, Writing, check_at_rest, first_contact, guarded_path};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -551,7 +551,12 @@ async fn start(args: &Args, deposit: Option<Deposit>) -> Result<Started, Failure
     let options =
         Options { read_only, async_close: args.async_close, rejoin: args.rejoin && !read_only };
     let store = setup.store.clone();
-    let renewal = Renewal::new(store.clone(), setup.may_store || hold.is_some());
+    let writing = match &hold {
+        Some(hold) => Writing::Pin(hold.to_parts().0),
+        None if setup.may_store => Writing::Volume,
+        None => Writing::Nothing,
+    };
+    let renewal = Renewal::new(store.clone(), writing);
     let pid_path = pid_file.as_ref().map(|PidFile(path)| &**path);
     let mut particulars =
         Particulars::new(mount.identity(), pid_path, address, setup.may_store, snapshot);

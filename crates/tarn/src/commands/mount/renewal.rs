@@ -5,6 +5,7 @@ use std::time::Duration;
 use tarn_api::Kind;
 use tarn_cloud::VolumeUrl;
 use tarn_store::Store;
+use tarn_volume::Writing;
 use tokio::time::timeout;
 
 use crate::access::{Access, Services, Variables};
@@ -17,13 +18,13 @@ const PATIENCE: Duration = Duration::from_secs(8);
 
 pub(super) struct Renewal {
     store: Store,
-    must_write: bool,
+    writing: Writing,
     current: Access,
 }
 
 impl Renewal {
-    pub(super) fn new(store: Store, must_write: bool) -> Self {
-        Self { store, must_write, current: Access::own().clone() }
+    pub(super) fn new(store: Store, writing: Writing) -> Self {
+        Self { store, writing, current: Access::own().clone() }
     }
 
     /// Has this daemon and its heirs use the `given` keys, if the store takes them. Returns whether they are new.
@@ -57,6 +58,6 @@ impl Renewal {
         if trial.endpoint != Volume::reached_by(url, &self.current)?.endpoint {
             return Err(Failure::new(format!("the new keys are for {}", trial.endpoint)));
         }
-        tarn_volume::check_access(&trial.store, self.must_write).await.map_err(Failure::from)
+        tarn_volume::check_access(&trial.store, self.writing).await.map_err(Failure::from)
     }
 }
