@@ -47,11 +47,9 @@ A run used to outlive a kill whose loss it had heard of and mended. It now ends 
 
 ## Changed tests
 
-Each injects the same fault as before.
-
 | Tests | Change |
 | --- | --- |
 | About thirty cases that go on to use the mount after a loss | They run `tarn rejoin` first. No assertion changed. |
 | Those of `lost_extensions.check`, `programs-see-what-their-age-allows-after-losses`, `restart-shows-a-mapping-*`, `restart-shows-a-sharer-*`, `other-mounts-append-shows-*`, `other-mounts-repair-*`, and four tests in `rejoin.rs` and one in `kills.rs` | They demanded that a later program, or any after a `sync FILE`, reads the saved bytes. They now demand a refusal until the rejoin, and those bytes after it. |
-| `child-ends-a-run-before-its-writer-can-hear`, `upgrade-ends-a-run-that-has-heard-of-its-loss` | A kill now ends their run. They lose stores to a full quota instead, which stops nothing. |
+| `child-ends-a-run-before-its-writer-can-hear`, `upgrade-ends-a-run-that-has-heard-of-its-loss`, `old-loss-has-a-runs-exit-empty-a-file`, `guest-empties-a-file-after-its-run-has-ended` | A kill now ends their run. They lose stores to a full quota instead, which stops nothing. The last two still fail without their own fixes. |
 | The checker | Its operator runs `tarn rejoin` half a second after an heir has asked for it. Its judge excuses that mount's errors until then and no loss, and demands that no change or sync succeeds, and that every run ends with 125. |
