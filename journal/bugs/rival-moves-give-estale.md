@@ -10,6 +10,9 @@ That means that the daemon's record has the node in the wrong place, so `..` may
 - A move that is about to fail has taken the node out of the record, and then puts it back at its old name. The log showed such a rename with no source in 3 of 12 runs, and in one of the 2 that failed.
 - By reading, a move that has just ended puts the main node in the place of the stand-in that the caller has found.
 
-**Fix.** None has been built. `note_renamed` should take the node from the caller's own lookups, which are exact if the target's came straight after the source's, and else from a move that is under way. A failed move should then leave alone a node that a rename has placed.
+**Fix.** A rename between directories checks its source last, so the daemon knows from that GETATTR which node the kernel moves, and `note_renamed` takes that one. A move that fails leaves alone a node that a rename has placed. An exchange still goes by the record.
+A build that counted them found the record and the kernel apart at 3 renames, in 8 runs of 25 s with twelve programs. It never failed to know the source.
 
-**Test.** `rival-moves-give-estale`. It is a race.
+**It stays open**, since the case cannot show the cure. On 4 cores it held in 12 runs of 12 without the fix too, and so did a fiercer form.
+
+**Test.** `rival-moves-give-estale`, which is a race. `mirror/tests/seeds/places.rs` has both orders of events.

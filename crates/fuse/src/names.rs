@@ -11,7 +11,7 @@ use tarn_format::Ino;
 use tarn_fs::{Filesystem, NewNode, RenameMode, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::Thread;
-use tarn_mirror::{Nodes, Unlinking, Unsent};
+use tarn_mirror::{Nodes, Renaming, Unlinking, Unsent};
 
 pub(crate) use self::listing::Listings;
 use crate::kernel_cache::KernelCache;
@@ -104,6 +104,7 @@ impl Names {
     /// `locked` are the files that the kernel has surely found under those names.
     pub(crate) async fn rename(
         &self,
+        request: u64,
         check: &Check<'_>,
         from: &Dentry,
         to: &Dentry,
@@ -111,6 +112,8 @@ impl Names {
         mode: RenameMode,
     ) -> Result<Option<Unsent>> {
         let thread = check.caller.thread;
+        let source = self.namespace.moved_directory(thread, from, to, mode);
+        let renaming = Renaming { request: Some(request), source };
         self.namespace.sightings.note_removal(thread);
         let _changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
         let second_tries = &self.namespace.second_tries;
@@ -169,7 +172,7 @@ impl Names {
         }
         self.note_unlinked(thread, &mut unlinking);
         self.retire_if_alive(doomed).await;
-        self.nodes.note_renamed(from, to, mode);
+        self.nodes.note_renamed(from, to, mode, renaming);
         if mode == RenameMode::Replace && locked == [None; 2] {
             self.nodes.note_removal_in(to.directory);
         }

@@ -35,7 +35,7 @@ pub use driver::{Action, Driver, HeldLock, Locking, Observer, Refresh};
 pub use file::Access;
 pub use links::Shown;
 pub use mirror::Mirror;
-pub use nodes::directories::is_limbo;
+pub use nodes::directories::{Renaming, is_limbo};
 pub use nodes::links::Unlinking;
 pub use nodes::open_directories::Claim;
 pub use nodes::{Nodes, Pinned, Settings};

@@ -30,6 +30,8 @@ pub(crate) struct Place {
     /// Where the kernel last found a file. It is kept only by a daemon that cannot open one by its node id.
     /// For a directory, it is the last dentry that it has lost.
     pub(crate) last_name: Option<Box<Dentry>>,
+    /// The RENAME that has last moved the directory, from `last_name`.
+    pub(crate) renamed_by: Option<u64>,
     /// The directory in which the kernel has been shown a file, or the inner `None` if there are several.
     pub(crate) shown_in: Option<Option<NodeId>>,
     /// When one directory last took the name of another in this directory.

@@ -129,7 +129,7 @@ impl<'a> Exchange<'a> {
                 let files = [&from, &to].map(|it| adapter.namespace.locked_file(thread, it));
                 self.heading.files = files;
                 self.answer(|| async move {
-                    let renamed = adapter.names.rename(&check, &from, &to, files, mode).await;
+                    let renamed = adapter.names.rename(id, &check, &from, &to, files, mode).await;
                     if matches!(renamed, Err(Io(_))) {
                         Box::pin(adapter.note_failed_rename(&from, &to)).await;
                     }

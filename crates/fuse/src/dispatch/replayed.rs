@@ -39,7 +39,12 @@ impl Exchange<'_> {
                 let (from, to) =
                     (request.dentry(name), Dentry { directory, name: new_name.to_vec() });
                 if adapter.replay.shows_real_directory(&from) {
-                    adapter.cache.nodes.note_renamed(&from, &to, RenameMode::Replace);
+                    adapter.cache.nodes.note_renamed(
+                        &from,
+                        &to,
+                        RenameMode::Replace,
+                        Default::default(),
+                    );
                 }
                 ().into()
             }

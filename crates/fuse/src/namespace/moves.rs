@@ -411,11 +411,13 @@ impl Namespace {
         let left = attempt.left.lock().clone();
         if outcome != Ok(true) {
             if let Some(left) = left {
-                self.nodes.end_move(*node, from.parent, left);
+                self.nodes.abandon_move(*node, from.parent, left);
             }
             self.moves.under_way.lock().remove(node);
             return outcome;
         }
+        // A rename may have placed it between our reply and the kernel's move.
+        self.nodes.dentry_of(*node).inspect(|renamed| self.nodes.displace(*node, renamed));
         let may_arrive =
             self.cache.mirror.may_arrive(*node, from.parent, goal.as_ref().unwrap_or(dentry)).await;
         let Some(goal) = goal else {

@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tarn_estate::{Estate, Unreadable};
 use tarn_format::{Ino, Kind};
-use tarn_fs::Stat;
+use tarn_fs::{RenameMode, Stat};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::{SystemCall, Thread};
 
@@ -93,6 +93,21 @@ impl Namespace {
     /// The file that the kernel has surely found at `dentry`, and locked, for the UNLINK or the RENAME that `thread` has sent.
     pub(crate) fn locked_file(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
         self.sightings.trails.found_at(thread, dentry)
+    }
+
+    /// The directory that the kernel surely moves for the RENAME that `thread` has sent. It checks that last, if it gets a new parent.
+    pub(crate) fn moved_directory(
+        &self,
+        thread: Thread,
+        from: &Dentry,
+        to: &Dentry,
+        mode: RenameMode,
+    ) -> Option<NodeId> {
+        let checked = self.sightings.trails.checked_after(thread, to)?;
+        let is_source = mode != RenameMode::Exchange
+            && from.directory != to.directory
+            && ![from.directory, to.directory].contains(&checked);
+        (is_source && self.nodes.is_directory(checked)).then_some(checked)
     }
 
     /// Judges the lookup of `dentry` by `thread`, which has `found` an inode there.

@@ -43,6 +43,17 @@ pub(crate) struct Directories {
     pub(crate) by_dentry: HashMap<Dentry, NodeId>,
     pub(crate) main: MainNodes,
     aliases_made: u64,
+    /// No RENAME with a greater number has moved a directory.
+    last_rename: u64,
+}
+
+/// What a rename's caller adds to its names.
+#[derive(Clone, Copy, Default)]
+pub struct Renaming {
+    /// The number of its request, if that can yet fail.
+    pub request: Option<u64>,
+    /// The directory that the kernel is known to move. A move of ours may have taken that out of the record, or put another in its place.
+    pub source: Option<NodeId>,
 }
 
 impl Directories {
@@ -51,6 +62,7 @@ impl Directories {
         let dentry = node.place.dentry.as_deref().filter(|_| node.is_directory());
         self.by_dentry.extend(dentry.map(|dentry| (dentry.clone(), id)));
         self.aliases_made = self.aliases_made.max(id.0.saturating_sub(FIRST_ALIAS) & !LIMBO);
+        self.last_rename = self.last_rename.max(node.place.renamed_by.unwrap_or(0));
     }
 }
 
@@ -62,17 +74,40 @@ impl Nodes {
     }
 
     /// Follows a rename on this mount, which the kernel applies to its own names.
-    pub fn note_renamed(&self, from: &Dentry, to: &Dentry, mode: RenameMode) {
+    pub fn note_renamed(&self, from: &Dentry, to: &Dentry, mode: RenameMode, call: Renaming) {
         let directories = &mut self.directories.lock();
-        let [source, target] = [from, to].map(|dentry| self.vacate(directories, dentry));
+        let [recorded, target] = [from, to].map(|dentry| self.vacate(directories, dentry));
         if target.is_some() {
             [from, to].into_iter().for_each(|dentry| self.note_replaced(dentry));
         }
-        if let Some(source) = source {
-            self.put(directories, source, to.clone());
+        let back = target.filter(|_| mode == RenameMode::Exchange);
+        for (directory, old, new) in [(call.source.or(recorded), from, to), (back, to, from)] {
+            let Some(directory) = directory else { continue };
+            self.dentry_of(directory).map(|other| self.vacate(directories, &other));
+            self.with(directory, |Node { place, .. }| {
+                (place.last_name, place.renamed_by) = (Some(Box::new(old.clone())), call.request);
+            });
+            directories.last_rename = directories.last_rename.max(call.request.unwrap_or(0));
+            self.put(directories, directory, new.clone());
         }
-        if let (Some(target), RenameMode::Exchange) = (target, mode) {
-            self.put(directories, target, from.clone());
+    }
+
+    /// Puts back what the RENAME `request` has moved, since the kernel is being told that it has failed.
+    pub fn undo_rename(&self, request: u64) {
+        let directories = &mut self.directories.lock();
+        if request > directories.last_rename {
+            return;
+        }
+        let origin = |node: &mut Node| {
+            node.place.renamed_by.take_if(|it| *it == request).and(node.place.last_name.clone())
+        };
+        let moved = Vec::from_iter(directories.by_dentry.iter().filter_map(|(at, directory)| {
+            Some((*directory, at.clone(), self.with(*directory, origin)?))
+        }));
+        moved.iter().for_each(|(_, at, _)| _ = self.vacate(directories, at));
+        for (directory, _, origin) in moved {
+            self.vacate(directories, &origin);
+            self.put(directories, directory, *origin);
         }
     }
 
@@ -330,10 +365,27 @@ impl Nodes {
         Some(dentry)
     }
 
+    /// Puts `directory` back where [`Self::begin_move`] has found it, unless a rename has placed it since.
+    pub fn abandon_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
+        let directories = &mut self.directories.lock();
+        if self.position(directory).is_some_and(|it| it.parent == NodeId::default()) {
+            self.place(directories, directory, parent, dentry);
+        }
+    }
+
     /// Notes that the kernel has `directory` in `parent`. It is to be shown at `dentry` from now on,
     /// unless another node has a better right to that.
     pub fn end_move(&self, directory: NodeId, parent: NodeId, dentry: Option<Dentry>) {
-        let directories = &mut self.directories.lock();
+        self.place(&mut self.directories.lock(), directory, parent, dentry);
+    }
+
+    fn place(
+        &self,
+        directories: &mut Directories,
+        directory: NodeId,
+        parent: NodeId,
+        dentry: Option<Dentry>,
+    ) {
         self.with(directory, |node| node.place.position.parent = parent);
         let is_safe = |it: &Dentry| it.name.len() >= NAME_BYTES || !self.may_be_dead(directory);
         let Some(dentry) = dentry.filter(|it| !self.is_dead(directory) && is_safe(it)) else {

@@ -40,6 +40,7 @@ pub(super) struct Outline {
     #[n(13)] open: Option<(bool, Writes, usize)>,
     #[n(14)] closed_by: Option<u32>,
     #[n(15)] shown_as: Option<[u64; 2]>,
+    #[n(16)] renamed_by: Option<u64>,
 }
 
 #[derive(Encode, Decode)]
@@ -105,6 +106,7 @@ impl Outline {
             is_dead: place.is_dead,
             is_missed: place.is_missed,
             is_layer: place.is_layer,
+            renamed_by: place.renamed_by,
             sole_directory: place.shown_in.flatten().map(|NodeId(id)| id),
             open: open.as_ref().map(|open| (open.is_mapped, open.writes, open.closed.len())),
             shown_as: Some(links.filter()),
@@ -202,7 +204,7 @@ impl Nodes {
         node.links.cached_as = cached_as.into_iter().flatten().map(|it| *name(it)).collect();
         let place = &mut node.place;
         (place.dentry, place.last_name) = (dentry.map(name), last_name.map(name));
-        place.position.parent = NodeId(outline.parent);
+        (place.position.parent, place.renamed_by) = (NodeId(outline.parent), outline.renamed_by);
         place.shown_in = Some(outline.sole_directory.map(NodeId));
         (place.is_stand_in, place.is_dead) = (outline.is_stand_in, outline.is_dead);
         (place.is_missed, place.is_layer) = (outline.is_missed, outline.is_layer);

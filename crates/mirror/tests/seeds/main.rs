@@ -9,6 +9,7 @@
 mod dcache;
 mod kernel;
 mod machine;
+mod places;
 mod volume;
 mod world;
 

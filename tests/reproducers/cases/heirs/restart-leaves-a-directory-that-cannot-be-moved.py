@@ -1,10 +1,7 @@
 """A daemon with `--restart` is killed just as it ends a directory's rename, which gives EIO and has taken effect, as it may.
-Every later move of that directory to another parent then gives ESTALE, though nobody else is using it, until a program looks it up (promise 48).
+That directory can still be moved to another parent, with no ESTALE.
 
 It is a race, and is tried for up to a minute.
-Cause, by reading: the estate has the node at its new place, but the kernel, which got an error, has it at the old one. So the heir shows it the same node,
-which the kernel cannot move under the lock that a rename between directories holds.
-Fix: when an heir fails a rename that was under way, have it doubt the places of the nodes under both names.
 CONTROL=1 kills the daemon between renames.
 """
 import contextlib

@@ -31,6 +31,8 @@ struct Trail {
     previous: Option<(Dentry, Option<Ino>)>,
     /// How many GETATTRs the thread has sent since. After any, its next lookup cannot be the second of a rename.
     checks: u8,
+    /// The node of the last.
+    checked: NodeId,
     /// The lookup of `last` has found nothing, and so was of no rename's source.
     has_missed: bool,
     /// A predecessor's record has no checks, so `last` may be of an earlier call.
@@ -50,7 +52,15 @@ enum Stage {
 
 impl Trail {
     fn new(last: (Dentry, Option<Ino>), previous: Option<(Dentry, Option<Ino>)>) -> Self {
-        Self { last, previous, checks: 0, has_missed: false, is_inherited: false, refusal: None }
+        Self {
+            last,
+            previous,
+            checks: 0,
+            checked: NodeId::default(),
+            has_missed: false,
+            is_inherited: false,
+            refusal: None,
+        }
     }
 }
 
@@ -119,6 +129,12 @@ impl Trails {
             .and_modify(|trail| (trail.refusal, trail.has_missed) = (None, true));
     }
 
+    /// What the thread has checked last, if it has sent only a rename's checks since it looked `target` up.
+    pub(super) fn checked_after(&self, thread: Thread, target: &Dentry) -> Option<NodeId> {
+        let Trail { last, checks, checked, .. } = &*self.trails.get(&thread)?;
+        (last.0 == *target && (1..RENAME_CHECKS_MAX).contains(checks)).then_some(*checked)
+    }
+
     pub(super) fn found_at(&self, thread: Thread, dentry: &Dentry) -> Option<Ino> {
         let Trail { last, previous, .. } = &*self.trails.get(&thread)?;
         [last].into_iter().chain(previous).find(|(at, _)| at == dentry)?.1
@@ -159,9 +175,9 @@ impl Trails {
     }
 
     pub(super) fn note_check(&self, thread: Thread, checked: NodeId) -> Option<Prelude> {
-        let Trail { last, previous, checks, is_inherited, refusal, .. } =
+        let Trail { last, previous, checks, checked: latest, is_inherited, refusal, .. } =
             &mut *self.trails.get_mut(&thread)?;
-        *is_inherited = false;
+        (*latest, *is_inherited) = (checked, false);
         if let Some((_, stage @ Stage::Refused)) = refusal {
             *stage = Stage::Restarted;
         }

@@ -169,7 +169,7 @@ pub(crate) async fn rename(
     }
     world.volume.lock().rename(from, to);
     world.machine.delay().await;
-    mount.nodes.note_renamed(source, target, RenameMode::Replace);
+    mount.nodes.note_renamed(source, target, RenameMode::Replace, Default::default());
     Ok(mount.note_moves(thread, &[(source, Some(target)), (target, None)]).await)
 }
 
