@@ -137,6 +137,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies. **Replaced** by [followers](followers.md). |
 | [What if the kernel does not send a request that the daemon takes as a signal?](signals.md) | Its attributes get no life, or the record of lasting names stands in. **Replaced**: [it always sends them](withdrawing-cached-mounts.md). |
+| [Is a call in its second try?](second-tries.md) | One record for each thread says, and ends with the call's last request. |
 | [When does `O_TRUNC` empty a file?](truncating-opens.md) | Only once the kernel has granted the open. |
 | [Where does the daemon guess about a program?](guesses-about-programs.md) | In eight places that can cost more than time. |
 | [What if a close falls inside a `write()`?](whole-writes.md) | The commit waits for the whole call. |

@@ -88,6 +88,7 @@ impl InodeAttributes {
             copy.accept(Receipt::Request(thread));
             copy.take_created(thread)
         });
+        self.namespace.second_tries.note_check(thread);
         let prelude = self.namespace.sightings.note_stat(thread, node);
         let is_directory = self.nodes.is_directory(node) || node == NodeId::ROOT;
         if is_directory {

@@ -17,7 +17,7 @@ use tarn_linux::device::Errand;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::{OwnCalls, Target, may_open_by_number};
 use tarn_linux::sentinel::REVOCATION_TIME;
-use tarn_linux::threads::{Shares, Thread};
+use tarn_linux::threads::{Looks, Shares, Thread};
 use tarn_mirror::{Action, Driver, HeldLock, Locking, Nodes, Observer, Refresh, Settings};
 use tokio::sync::oneshot::Receiver;
 use tokio::task::JoinHandle;
@@ -76,9 +76,11 @@ impl Linux {
         own_calls: Arc<OwnCalls>,
         files: Arc<OpenFiles>,
         lost_writes: Arc<LostWrites>,
+        looks: Arc<Looks>,
     ) -> Arc<Mirror> {
         let directory_waiters = Shares::of(64);
-        let second_tries = Arc::new(SecondTries::new(filesystem.succession.estate().clone()));
+        let second_tries =
+            Arc::new(SecondTries::new(filesystem.succession.estate().clone(), looks));
         Mirror::new(
             nodes.clone(),
             Self {

@@ -71,6 +71,7 @@ impl KernelCache {
             own_calls.clone(),
             files.clone(),
             lost_writes.clone(),
+            oversight.looks.clone(),
         );
         filesystem.heed(Arc::new(KernelReferences(Arc::downgrade(&mirror))));
         let (revocations, stopping, withdrawal) = Default::default();

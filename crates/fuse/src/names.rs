@@ -117,7 +117,7 @@ impl Names {
         self.namespace.sightings.note_removal(thread);
         let _changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
         let second_tries = &self.namespace.second_tries;
-        let is_second_try = second_tries.take(thread);
+        let is_second_try = second_tries.has_had_turn(thread).await;
         let _moving =
             (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);

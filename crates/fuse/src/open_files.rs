@@ -145,8 +145,6 @@ pub(crate) struct OpenFiles {
     /// Those of either kind that have ever had [`OpenFile::has_failed_unheard`].
     failed_unheard: Mutex<BTreeSet<Handle>>,
     inodes: Sharded<Ino, OpenInode>,
-    /// The threads whose CREATE has been made to start again, and that have not come to a file since.
-    restarted: Sharded<Thread, ()>,
     is_stopping: AtomicBool,
     /// Whether the kernel has been told to send no more POLLs.
     has_declined_polls: AtomicBool,
@@ -164,7 +162,6 @@ impl OpenFiles {
             releasing: Mutex::default(),
             failed_unheard: Mutex::default(),
             inodes: sharded(),
-            restarted: sharded(),
             is_stopping,
             has_declined_polls,
             released,

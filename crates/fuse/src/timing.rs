@@ -47,7 +47,7 @@ pub(crate) const UNSEEN_RENAME_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) const CLOSE_PATIENCE: Duration = Duration::from_millis(100);
 /// Both of a call's tries, with their lookups, must fit its deadline.
 pub(crate) const MOVE_PATIENCE: Duration = Duration::from_secs(15);
-/// How long a call that has been turned back is expected to take to come again.
+/// How long a call that has been turned back is expected to take to come again, if its end may not show.
 pub(crate) const RESTART_TIME: Duration = Duration::from_secs(2);
 /// For how much of that the replay for inotify leaves the directories on its path in place.
 pub(crate) const SECOND_TRY_TIME: Duration = Duration::from_millis(50);

@@ -102,6 +102,11 @@ impl Heading {
         self.named_inodes().chain(second)
     }
 
+    /// Whether its call, if that has a path, walks none after this.
+    pub(super) fn ends_call_with_path(&self) -> bool {
+        self.effect.begins_change() || matches!(self.gives, Gives::File | Gives::Directory)
+    }
+
     pub(super) fn fills_pages(&self) -> bool {
         matches!(self.detail, Detail::FillsPages(_))
     }

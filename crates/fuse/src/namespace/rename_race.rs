@@ -113,7 +113,10 @@ impl Namespace {
     /// Judges the lookup of `dentry` by `thread`, which has `found` an inode there.
     pub(super) async fn judge(&self, thread: Thread, dentry: &Dentry, found: &Stat) -> Verdict {
         match self.sightings.trails.earlier(thread, dentry) {
-            Some(source) => Box::pin(self.judge_target(thread, source, dentry, found)).await,
+            Some(source) => {
+                self.second_tries.note_end_of_path(thread);
+                Box::pin(self.judge_target(thread, source, dentry, found)).await
+            }
             None if self.has_moved_to(dentry, found) => {
                 Box::pin(self.judge_moved_directory(thread, dentry)).await
             }
@@ -177,7 +180,7 @@ impl Namespace {
     async fn judge_moved_directory(&self, thread: Thread, dentry: &Dentry) -> Verdict {
         let names = self.names_of_exclusive_rename(thread, thread.waiting_call().await).await;
         let may_be_target = names.is_some_and(|[_, to]| to == dentry.name);
-        match may_be_target && self.sightings.trails.try_to_refuse(thread, dentry) {
+        match may_be_target && !self.second_tries.has_had_turn(thread).await {
             true => Verdict::Refuse,
             false => Verdict::Answer,
         }

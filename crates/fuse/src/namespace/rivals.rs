@@ -5,12 +5,9 @@
 //! back with ESTALE, so that the kernel walks its path again. If that path does not pass the directory's name,
 //! or the node cannot be moved, the call goes ahead, and its node is guarded (`guards.rs`).
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::Mutex;
-use tarn_format::Ino;
 use tarn_fs::{Errno, Handle, Result};
 use tarn_linux::dentry::NodeId;
 use tarn_linux::own_calls::Guard;
@@ -23,23 +20,7 @@ use super::Namespace;
 use super::moves::Obstacle;
 use super::parents::UNREACHABLE_TRIES_MAX;
 use crate::caller::{Caller, Origin};
-use crate::timing::{CLOSE_PATIENCE, LOOK_INTERVAL, MOVE_PATIENCE, RESTART_TIME};
-
-/// When a call was last turned back from each directory. Nothing in a request shows that it is a call's second try.
-#[derive(Default)]
-pub(super) struct Restarts(Mutex<HashMap<Ino, Instant>>);
-
-impl Restarts {
-    fn note(&self, directory: Ino) {
-        let mut restarts = self.0.lock();
-        restarts.retain(|_, at| at.elapsed() < RESTART_TIME);
-        restarts.insert(directory, Instant::now());
-    }
-
-    fn is_due(&self, directory: Ino) -> bool {
-        self.0.lock().get(&directory).is_some_and(|at| at.elapsed() < RESTART_TIME)
-    }
-}
+use crate::timing::{CLOSE_PATIENCE, LOOK_INTERVAL, MOVE_PATIENCE};
 
 impl Namespace {
     /// Call this for each OPENDIR, and keep what it returns for as long as the handle.
@@ -104,9 +85,8 @@ impl Namespace {
     ) -> Result<()> {
         let rival = self.nodes.rival_of(directory).filter(|_| self.nodes.has_path(directory));
         let Some(rival) = rival else { return Ok(()) };
-        let ino = self.nodes.ino(directory);
         // This may be a second try, which has met another move. It cannot start again, so it is guarded.
-        if self.restarts.is_due(ino) {
+        if self.second_tries.has_just_had_turn(caller).await {
             return Ok(());
         }
         let closing = async {
@@ -126,7 +106,6 @@ impl Namespace {
         if self.nodes.has_path(directory) {
             return Ok(());
         }
-        self.restarts.note(ino);
         Err(Errno(libc::ESTALE))
     }
 

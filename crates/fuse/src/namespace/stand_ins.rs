@@ -3,53 +3,20 @@
 //! The program has been shown a stand-in, and checks that next, without any lock. That GETATTR waits for the move. A call that
 //! would keep the stand-in, or a file in it, is then turned back with ESTALE, so that the kernel walks its path again.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::Mutex;
 use tarn_fs::{Errno, Result};
 use tarn_linux::dentry::{Dentry, NodeId};
 use tarn_linux::threads::{SystemCall, Thread};
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::time::{sleep, timeout};
 
 use super::Namespace;
 use super::moves::Route;
-use crate::timing::{LOOKUP_PATIENCE, PATH_PATIENCE, RESTART_TIME, SECOND_TRY_TIME};
+use crate::timing::{LOOKUP_PATIENCE, PATH_PATIENCE, SECOND_TRY_TIME};
 
-/// The calls that have lately been turned back. The kernel starts one again only once.
-#[derive(Default)]
-pub(super) struct TurnedBack {
-    calls: Mutex<HashMap<Thread, FirstTry>>,
-    /// Each call shares this from its first try until its second is due. A node that stepped aside meanwhile would leave it a stand-in for good.
-    paths: Arc<RwLock<()>>,
-}
-
-type FirstTry = (SystemCall, Instant, Option<Names>);
-
-/// Those of a path. A program's next call often has the same registers, and differs only in these.
+/// Those of a path.
 type Names = Vec<Vec<u8>>;
-
-impl TurnedBack {
-    fn note_with(&self, thread: Thread, call: SystemCall, path: Option<Names>) {
-        let mut calls = self.calls.lock();
-        calls.retain(|_, (_, at, _)| at.elapsed() < RESTART_TIME);
-        calls.insert(thread, (call, Instant::now(), path));
-    }
-
-    fn has_with(&self, thread: Thread, call: SystemCall, path: Option<&Names>) -> bool {
-        let noted = self.calls.lock().get(&thread).and_then(|(.., path)| path.clone());
-        self.has(thread, call) && noted.as_ref().zip(path).is_none_or(|(noted, it)| noted == it)
-    }
-
-    fn has(&self, thread: Thread, call: SystemCall) -> bool {
-        self.calls
-            .lock()
-            .get(&thread)
-            .is_some_and(|(it, at, _)| *it == call && at.elapsed() < RESTART_TIME)
-    }
-}
 
 impl Namespace {
     /// Call this for a GETATTR of `directory`. Returns whether that is a stand-in whose main node has taken its place.
@@ -71,11 +38,10 @@ impl Namespace {
             None => None,
         };
         // It keeps the stand-in, which must then keep its name.
-        if call.attaches() || must_restart && self.turned_back.has_with(caller, call, path.as_ref())
-        {
+        if call.attaches() || must_restart && self.second_tries.has_just_had_turn(caller).await {
             return Ok(false);
         }
-        let paths = self.turned_back.paths.clone();
+        let paths = self.paths.clone();
         let share = match must_restart {
             true => timeout(PATH_PATIENCE, paths.read_owned()).await.ok(),
             false => None,
@@ -83,9 +49,7 @@ impl Namespace {
         self.replace_stand_in(caller, directory).await;
         let has_given_way = self.nodes.dentry_of(directory).is_none();
         if has_given_way && must_restart {
-            let _ =
-                timeout(LOOKUP_PATIENCE, self.walk_ahead(caller, path.clone(), directory)).await;
-            self.turned_back.note_with(caller, call, path);
+            let _ = timeout(LOOKUP_PATIENCE, self.walk_ahead(caller, path, directory)).await;
             tokio::spawn(async move { (sleep(SECOND_TRY_TIME).await, share).0 });
             return Err(Errno(libc::ESTALE));
         }
@@ -94,7 +58,7 @@ impl Namespace {
 
     /// Lets the calls that have been turned back come again, and keeps others from being turned back until the result is dropped.
     pub(crate) async fn outlast_restarts(&self) -> Option<OwnedRwLockWriteGuard<()>> {
-        timeout(PATH_PATIENCE, self.turned_back.paths.clone().write_owned()).await.ok()
+        timeout(PATH_PATIENCE, self.paths.clone().write_owned()).await.ok()
     }
 
     /// Brings the main nodes to the rest of a call's `path` after `stand_in`, since it cannot be turned back again.

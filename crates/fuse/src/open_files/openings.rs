@@ -33,16 +33,6 @@ impl OpenFiles {
         }
     }
 
-    /// Notes that `thread`'s CREATE is being made to start again, which the kernel does only once.
-    pub(crate) fn note_restart(&self, thread: Thread) {
-        self.restarted.insert(thread, ());
-    }
-
-    /// Whether this is that second try. A lookup that finds the file ends it too.
-    pub(crate) fn take_restart(&self, thread: Thread) -> bool {
-        self.restarted.remove(&thread).is_some()
-    }
-
     /// Notes that any `open` of the file by `thread` has returned.
     pub(crate) fn end_opening(&self, ino: Ino, thread: Thread) {
         let handle = self.inodes.get_mut(&ino).and_then(|mut it| it.openings.remove(&thread));

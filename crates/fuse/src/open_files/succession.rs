@@ -126,7 +126,6 @@ impl OpenFiles {
             twin_room: _,
             // They end with this daemon.
             is_stopping: _,
-            restarted: _,
             failed_unheard: _,
             released: _,
             oversight: _,

@@ -22,7 +22,7 @@ pub(crate) struct Oversight {
     pub(super) nodes: Arc<Nodes>,
     pub(super) notifier: Arc<Notifier>,
     pub(super) own_calls: Arc<OwnCalls>,
-    pub(crate) looks: Looks,
+    pub(crate) looks: Arc<Looks>,
     pub(crate) missing_requests: MissingRequests,
     pub(super) events: Arc<Events>,
     pub(super) tripwires: Tripwires,

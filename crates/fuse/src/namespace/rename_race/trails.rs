@@ -37,17 +37,6 @@ struct Trail {
     has_missed: bool,
     /// A predecessor's record has no checks, so `last` may be of an earlier call.
     is_inherited: bool,
-    /// The name at which its rename has been refused.
-    refusal: Option<(Dentry, Stage)>,
-}
-
-/// How far a refused rename has come. The kernel may look its target up twice in each try.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    Refused,
-    /// Any other request shows that.
-    Restarted,
-    Answered,
 }
 
 impl Trail {
@@ -59,7 +48,6 @@ impl Trail {
             checked: NodeId::default(),
             has_missed: false,
             is_inherited: false,
-            refusal: None,
         }
     }
 }
@@ -112,21 +100,9 @@ impl Trails {
         self.trails.get(&thread).is_some_and(|trail| trail.is_inherited)
     }
 
-    /// Notes that the thread's rename is refused at `dentry`, unless this is its second try.
-    pub(super) fn try_to_refuse(&self, thread: Thread, dentry: &Dentry) -> bool {
-        let new = || Trail::new((dentry.clone(), None), None);
-        let refusal = &mut self.trails.entry(thread).or_insert_with(new).refusal;
-        let is_first =
-            refusal.as_ref().is_none_or(|(at, it)| at != dentry || *it == Stage::Refused);
-        *refusal = Some((dentry.clone(), if is_first { Stage::Refused } else { Stage::Answered }));
-        is_first
-    }
-
-    /// Notes that the thread's call has looked a name up in vain, and so will not come to a refused one again.
+    /// Notes that the thread's last lookup was in vain.
     pub(super) fn note_miss(&self, thread: Thread) {
-        self.trails
-            .entry(thread)
-            .and_modify(|trail| (trail.refusal, trail.has_missed) = (None, true));
+        self.trails.entry(thread).and_modify(|trail| trail.has_missed = true);
     }
 
     /// What the thread has checked last, if it has sent only a rename's checks since it looked `target` up.
@@ -142,11 +118,6 @@ impl Trails {
 
     pub(super) fn note(&self, thread: Thread, dentry: Dentry, found: Option<Ino>) {
         if let Some(mut trail) = self.trails.get_mut(&thread) {
-            trail.refusal = trail.refusal.take().and_then(|(at, stage)| match stage {
-                _ if at == dentry => Some((at, Stage::Answered)),
-                Stage::Answered => None,
-                _ => Some((at, Stage::Restarted)),
-            });
             let last = std::mem::replace(&mut trail.last, (dentry, found));
             let has_missed = std::mem::take(&mut trail.has_missed);
             if std::mem::take(&mut trail.checks) > 0 {
@@ -175,12 +146,9 @@ impl Trails {
     }
 
     pub(super) fn note_check(&self, thread: Thread, checked: NodeId) -> Option<Prelude> {
-        let Trail { last, previous, checks, checked: latest, is_inherited, refusal, .. } =
+        let Trail { last, previous, checks, checked: latest, is_inherited, .. } =
             &mut *self.trails.get_mut(&thread)?;
         (*latest, *is_inherited) = (checked, false);
-        if let Some((_, stage @ Stage::Refused)) = refusal {
-            *stage = Stage::Restarted;
-        }
         *checks = checks.saturating_add(1);
         match (previous, last, *checks) {
             (Some((source, Some(_))), (target, None), 1) if source.directory == checked => {
