@@ -28,12 +28,11 @@ def run(rig):
     while time.monotonic() < end and not rig.findings:
         top = point / str(next(names))
         (top / "p/0").mkdir(parents=True), (top / "q").mkdir()
-        rig.pids["a"] = int((rig.home / "a.pid").read_text())
         (killer := threading.Timer(random.uniform(0.03, 0.06), kill_daemon, [rig])).start()
         with contextlib.suppress(OSError):
             while killer.is_alive() and not os.environ.get("CONTROL"):
                 move()
-        killer.join()
+        killer.join(), rig.await_heir("a")
         os.stat(top)
         time.sleep(0.1)
         try:
