@@ -10,6 +10,9 @@ In it, each mount has its own copy of the index, the `-shm` file. One mount at a
 It had [a wrong answer](bugs/wal-second-connection-misses-a-commit-in-an-outage.md) that nobody could end. A commit returns even if its daemon dies between the log's sync and the unlock.
 A connection that shares its process's read lock makes no system call, so no daemon is asked, and it misses that commit until the dead mount has been dropped.
 
+An independent tester then found more, most of them losses. With locks of open file descriptions, the last close or exclusive mode lost synced commits. The editor stored the log before a checkpointed database.
+A reader that could not write saw half a commit, with no fault. A query hung on a full volume. And a mount of 0.2.0 beside it lost its synced commits.
+
 | Option | What decided it |
 | --- | --- |
 | Publish before the log's `fsync` returns | SQLite stores the header only after that sync, so there is nothing to publish yet. |

@@ -13,7 +13,7 @@ use crate::{Framing, Head, Identity, KeyError, Keys, SecretKey, StandIn, tagged}
 /// The keys that a process has. With any, it neither reads nor writes a head that is not encrypted.
 #[derive(Default)]
 pub struct Keychain {
-    /// The user's. New volumes get the first.
+    /// The user's.
     given: Vec<SecretKey>,
     /// The data keys in the heads that have passed. They open those volumes' and their ancestors' heads.
     learnt: Mutex<BTreeMap<Fingerprint, SecretKey>>,
@@ -31,7 +31,7 @@ impl Keychain {
         Self { given: Vec::new(), learnt: Mutex::new(learnt) }
     }
 
-    /// The user's keys. New volumes get the first.
+    /// The user's keys.
     pub fn given(&self) -> &[SecretKey] {
         &self.given
     }

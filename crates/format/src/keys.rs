@@ -38,11 +38,6 @@ impl Keys {
         Self { inherited, wrapped: user.wrap(&own), own }
     }
 
-    /// Whether this is the `user` key that opens their head.
-    pub fn are_for(&self, user: &SecretKey) -> bool {
-        user.wrap(&self.own) == self.wrapped
-    }
-
     /// The data keys, in the order by which frames name them.
     pub(crate) fn all(&self) -> impl Iterator<Item = &SecretKey> {
         self.inherited.iter().chain([&self.own])
@@ -89,7 +84,7 @@ pub enum KeyError {
     /// Its checksum is right, so this is no accident.
     #[error("its head has been changed by somebody who does not have its key")]
     #[n(3)] Forged,
-    /// A fork or a copy can decrypt its source, so a key of its own would keep nobody out.
-    #[error("a fork or a copy must have its source's key, and another was given first")]
-    #[n(4)] NotInherited,
+    /// A fork or a copy can decrypt its source, so a key of its own would keep nobody out. And no volume gets one by a guess.
+    #[error("a new volume takes one key, which for a fork or a copy is its source's, and several were given")]
+    #[n(4)] Several,
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tarn_coordination::{Call, Life, Stake};
 use tarn_format::Ino;
 
+use crate::Handle;
 use crate::context::Context;
 use crate::error::require;
 use crate::locks::FileLocks;
@@ -60,6 +61,12 @@ impl Rejoining {
     /// Whether this mount has ever rejoined.
     pub fn has_rejoined(&self) -> bool {
         self.context.mount.has_revived()
+    }
+
+    /// Whether `handle` was opened before a lapse, and so before this mount lost its locks.
+    pub fn is_from_before_lapse(&self, handle: Handle) -> bool {
+        let Context { open, mount, .. } = &*self.context;
+        open.handle(handle).is_ok_and(|open| mount.has_lapsed_since(open.opened_in))
     }
 
     /// Whether a handle that is open on `ino` was opened before a lapse.

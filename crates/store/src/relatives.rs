@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tarn_format::{Ancestor, Epoch, ForkId, Head, Kinship, ObjectId, Phase};
+use tarn_format::{Ancestor, Epoch, ForkId, Head, HeadError, KeyError, Kinship, ObjectId, Phase};
 
 use crate::{
     Backend, Condition, Listing, Object, Page, Progress, RequestError, StoreError, Version,
@@ -128,15 +128,25 @@ impl Relatives {
     /// Relatives have one volume id, so only this keeps a mount that has slept through a `destroy`
     /// from joining the next fork under its prefix. One that has slept through a rollback is kept out likewise.
     pub(crate) fn note_head(&self, head: &Object) -> Result<(), RequestError> {
-        let Some(later) = Lineage::of(head) else { return Ok(()) };
+        let Some(later) = Lineage::of(head) else {
+            // A volume's keys never change, and this process has opened one of its heads.
+            use KeyError::{Missing, Unencrypted, Wrong};
+            if self.lineage.get().is_some()
+                && let Err(HeadError::Key(Missing | Wrong | Unencrypted)) =
+                    Head::decode(&head.bytes)
+            {
+                self.is_replaced.store(true, Ordering::Relaxed);
+                return Err(superseded("replaced"));
+            }
+            return Ok(());
+        };
         let (id, rolled_back_in) = (later.kinship.id, later.rolled_back_in);
         let lineage = self.lineage.get_or_init(|| later.clone());
         let is_replaced = (lineage.kinship.id, lineage.rolled_back_in) != (id, rolled_back_in);
         self.is_replaced.store(is_replaced, Ordering::Relaxed);
         if is_replaced {
             let fate = if lineage.kinship.id == id { "rolled back" } else { "replaced" };
-            let why = format!("the volume has been {fate} since this process first read its head");
-            return Err(RequestError::Refused(why));
+            return Err(superseded(fate));
         }
         self.follow_detaching(later);
         if let Some(fixed) = self.fixed_head.get() {
@@ -144,6 +154,12 @@ impl Relatives {
         }
         Ok(())
     }
+}
+
+fn superseded(fate: &str) -> RequestError {
+    RequestError::Refused(format!(
+        "the volume has been {fate} since this process first read its head"
+    ))
 }
 
 const STRAY: &str = "./";

@@ -133,8 +133,8 @@ impl From<HeadError> for Failure {
             }
             HeadError::Key(KeyError::Missing) => "Give its key with --key-file, --key-command or TARN_KEY_FILE.",
             HeadError::Key(KeyError::Wrong) => "Check the key. A fork or a copy has its source's.",
-            HeadError::Key(KeyError::NotInherited) => {
-                "Give the source's key alone. For a volume with another key, run `tarn export`, and then `tarn create --from`."
+            HeadError::Key(KeyError::Several) => {
+                "Give only that one. To give a volume's files another key, run `tarn export`, and then `tarn create --from`."
             }
             HeadError::Key(KeyError::Unencrypted) => {
                 "If it was made with a key, its head has been replaced. If not, give none, and unset TARN_KEY_FILE. \

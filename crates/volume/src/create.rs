@@ -49,6 +49,7 @@ pub async fn create(
     Settings { log_url, quota, keep, allows_polling }: Settings<'_>,
     progress: OnProgress<'_>,
 ) -> Result<Head, VolumeError> {
+    let keys = new_keys(&store, None)?;
     let read_source = async {
         match source {
             Some(path) => Source::walk(path).await,
@@ -70,7 +71,6 @@ pub async fn create(
     let mut secret = [0; 32];
     secret.as_chunks_mut().0.fill_with(|| host.random().to_le_bytes());
     let (claim, next_writer) = claim(&store, vacancy).await?;
-    let keys = new_keys(&store, None)?;
     let level = if keys.is_some() { Level::THIRD } else { Levels::SPOKEN.lowest };
     let empty = Head { level, keys, ..Head::new(volume, secret, Manifest::default()) };
     let framing = empty.framing();

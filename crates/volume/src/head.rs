@@ -48,12 +48,13 @@ pub(crate) fn new_keys(
     parent: Option<&Head>,
 ) -> Result<Option<Box<Keys>>, HeadError> {
     let inherited = parent.map(|head| head.keys.as_deref());
-    match (store.keychain().given().first(), inherited) {
+    let keychain = store.keychain();
+    if keychain.given().windows(2).any(|pair| pair[0] != pair[1]) {
+        return Err(HeadError::Key(KeyError::Several));
+    }
+    match (keychain.given().first(), inherited) {
         (Some(_), Some(None)) => Err(HeadError::Key(KeyError::Unencrypted)),
         (None, Some(Some(_))) => Err(HeadError::Key(KeyError::Missing)),
-        (Some(user), Some(Some(keys))) if !keys.are_for(user) => {
-            Err(HeadError::Key(KeyError::NotInherited))
-        }
         (user, _) => Ok(user.map(|user| {
             Box::new(Keys::new(SecretKey(new_secret(store)), inherited.flatten(), user))
         })),

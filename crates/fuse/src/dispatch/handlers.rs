@@ -3,6 +3,7 @@
 use std::future::ready;
 
 use fuse_abi::linux::*;
+use futures::FutureExt;
 use futures::TryFutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, NewNode, Result, boxed};
@@ -167,7 +168,10 @@ impl<'a> Exchange<'a> {
                 }
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
                 let way = if caller.is_some() { Way::Call } else { Way::Pages };
-                let read = move || adapter.reads.read(handle, thread, read);
+                let checked = move |bytes| adapter.sqlite.check_read(handle).map(|()| bytes);
+                let read = move || {
+                    adapter.reads.read(handle, thread, read).map(move |it| it.and_then(checked))
+                };
                 let work = || adapter.losers.guard(self.caller, (file, handle, way), read);
                 self.answer_for_open_file(work)
             }

@@ -18,7 +18,7 @@ use tarn_linux::dentry::Dentry;
 use tarn_mirror::Nodes;
 
 pub(crate) use self::names::is_named_after_database;
-use self::names::{SHARED_MEMORY_SUFFIX, database_name, may_be_journal};
+use self::names::{SHARED_MEMORY_SUFFIX, database_name, is_log, may_be_journal};
 use super::git::LOCK_FILE_SUFFIX;
 use crate::caller::{Caller, WRITE};
 use crate::kernel_cache::KernelCache;
@@ -94,6 +94,17 @@ impl Sqlite {
             file.has_read_header.store(true, Ordering::Relaxed);
             self.files.record(handle, &file);
         }
+    }
+
+    /// Fails if `handle` is that of a write-ahead log whose connection has lost its locks. Call it once a read has its bytes.
+    ///
+    /// A log is never locked itself, and SQLite does not check a frame that it reads. Another mount may have put another page there.
+    pub(crate) fn check_read(&self, handle: Handle) -> Result<()> {
+        let is_log = |ino: Ino| self.nodes.dentry_of(ino.into()).is_some_and(|it| is_log(&it.name));
+        let is_unguarded = self.filesystem.rejoining.is_from_before_lapse(handle)
+            && self.files.get(handle).is_ok_and(|file| is_log(file.ino))
+            && self.files.find(OpenFile::is_database).is_some();
+        if is_unguarded { Err(Io(Cause::LostLock)) } else { Ok(()) }
     }
 
     /// The error for a `read` through `handle` that has failed with `error`. SQLite reports EIO from a read

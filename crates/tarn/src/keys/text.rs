@@ -4,13 +4,20 @@ use base64::Engine;
 use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
 use tarn_format::SecretKey;
 
+const TEXT: &str = "is text, but neither hex nor base64";
+
 /// On failure it says what `saved` is, without quoting it.
 ///
-/// Text never counts as raw bytes, so no password passes for a key. Fewer than one random key in 10^12 is text.
+/// Text never counts as raw bytes, so no password passes for a key. Fewer than one random key in 10^9 is text, or lacks
+/// either case of letter in base64.
 pub(super) fn parse(saved: &[u8]) -> Result<SecretKey, String> {
     let text = saved.strip_prefix("\u{feff}".as_bytes()).unwrap_or(saved);
     if !text.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace()) {
+        let is_printable = |it: char| !it.is_control() || it.is_ascii_whitespace();
         return match saved.split_first_chunk() {
+            _ if str::from_utf8(text).is_ok_and(|it| it.chars().all(is_printable)) => {
+                Err(TEXT.into())
+            }
             Some((key, b"" | b"\n" | b"\r\n")) => Ok(SecretKey(*key)),
             _ if saved.starts_with(b"\xff\xfe") => Err("is in UTF-16; save it as ASCII".into()),
             _ if saved.len() > 1024 => Err("is far too long for a key".into()),
@@ -30,7 +37,15 @@ pub(super) fn parse(saved: &[u8]) -> Result<SecretKey, String> {
         (hex::decode(digits).ok(), format!("has {} hexadecimal digits, not 64", digits.len()))
     } else {
         let bytes = STANDARD_NO_PAD.decode(unpadded).or_else(|_| URL_SAFE_NO_PAD.decode(unpadded));
-        let bytes = bytes.map_err(|_| "is text, but neither hex nor base64")?;
+        let bytes = bytes.map_err(|_| TEXT)?;
+        // Words and hyphens decode too.
+        let has = |is_wanted: fn(&u8) -> bool| word[1..].iter().any(is_wanted);
+        if text.trim_ascii().contains(&b' ')
+            || !has(u8::is_ascii_uppercase)
+            || !has(u8::is_ascii_lowercase)
+        {
+            return Err(TEXT.into());
+        }
         let form = format!("has {} bytes in base64, not 32", bytes.len());
         (Some(bytes), form)
     };
@@ -70,6 +85,10 @@ mod tests {
             (&[b'a'; 63], "has 63 hexadecimal digits, not 64"),
             (b"c2l4dGVlbiBieXRlcyEhIQ==\n", "has 16 bytes in base64, not 32"),
             (b"correct horse, battery & staple\n", "is text, but neither hex nor base64"),
+            ("Straße über Köln 2027 geheim!".as_bytes(), TEXT),
+            ("мой-секретный-код".as_bytes(), TEXT),
+            (b"The Quick Brown Fox Jumps Over All Of The Lazy Hounds", TEXT),
+            (b"Correct-horse-battery-staple-orange-bananas", TEXT),
             (b"-----BEGIN PRIVATE KEY-----\n", "is in PEM, as a key pair or a certificate is"),
             (b"\xff\xfea\0b\0", "is in UTF-16; save it as ASCII"),
             (&[0x80; 64], "has 64 bytes, not 32"),

@@ -25,7 +25,9 @@ def run(rig):
     for source in url, f"{url}@kept", f"{url}@now":
         for command in ["fork", source, fork], ["copy", source, copy], ["mount", fork, *mount, "--fork-of", source]:
             done = rig.tarn(*command, "--key-file", other, "--key-file", key)
-            rig.expect(done.returncode == 5 and "must have its source's key" in done.stderr, f"{command} with two keys: {done}")
+            rig.expect(done.returncode == 5 and "takes one key" in done.stderr, f"{command} with two keys: {done}")
+    done = rig.tarn("create", fork, "--key-command", f"cat {other}", "--key-file", key)
+    rig.expect(done.returncode == 5 and "takes one key" in done.stderr, f"a new volume got one of two keys: {done}")
     for command in ["fork", url, fork], ["copy", url, copy], ["rekey", url]:
         done = rig.tarn(*command, "--key-file", key, "--new-key-file", other)
         rig.expect(done.returncode == 2, f"{command} took a new key: {done}")

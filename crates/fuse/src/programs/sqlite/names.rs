@@ -21,3 +21,8 @@ pub(crate) fn is_named_after_database(name: &[u8]) -> bool {
 pub(crate) fn database_name(journal: &[u8]) -> Option<&[u8]> {
     journal.strip_suffix(JOURNAL_SUFFIX).or_else(|| journal.strip_suffix(WAL_SUFFIX))
 }
+
+/// Whether `name` could be that of a write-ahead log.
+pub(super) fn is_log(name: &[u8]) -> bool {
+    name.ends_with(WAL_SUFFIX)
+}
