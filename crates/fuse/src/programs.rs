@@ -6,5 +6,5 @@ pub(crate) mod ld;
 mod lmdb;
 mod sqlite;
 
-pub(crate) use self::lmdb::Lmdb;
+pub(crate) use self::lmdb::{Lmdb, has_lost_lmdb_lock, require_no_old_lmdb_data};
 pub(crate) use self::sqlite::{Sqlite, is_named_after_database};

@@ -3,7 +3,6 @@
 use std::future::ready;
 
 use fuse_abi::linux::*;
-use futures::FutureExt;
 use futures::TryFutureExt;
 use tarn_format::Ino;
 use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, NewNode, Result, boxed};
@@ -21,6 +20,7 @@ use crate::files::{Read, Write};
 use crate::ioctls::{AWAIT_FAILURE, BARRIER, BEGIN_RUN, CATCH_UP};
 use crate::locks::Locking;
 use crate::losers::Way;
+use crate::programs::{has_lost_lmdb_lock, require_no_old_lmdb_data};
 use crate::write_calls::is_short_piece;
 
 impl<'a> Exchange<'a> {
@@ -168,10 +168,13 @@ impl<'a> Exchange<'a> {
                 }
                 let (handle, read) = (Handle(fh), Read { offset, length: size, caller });
                 let way = if caller.is_some() { Way::Call } else { Way::Pages };
-                let checked = move |bytes| adapter.sqlite.check_read(handle).map(|()| bytes);
-                let read = move || {
-                    adapter.reads.read(handle, thread, read).map(move |it| it.and_then(checked))
+                let screen = move |bytes| async move {
+                    if way == Way::Pages && has_lost_lmdb_lock(&adapter.cache) {
+                        Box::pin(require_no_old_lmdb_data(&adapter.cache, handle, file)).await?;
+                    }
+                    adapter.sqlite.check_read(handle).map(|()| bytes)
                 };
+                let read = move || adapter.reads.read(handle, thread, read).and_then(screen);
                 let work = || adapter.losers.guard(self.caller, (file, handle, way), read);
                 self.answer_for_open_file(work)
             }

@@ -13,12 +13,39 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tarn_format::{Ino, LockFamily};
-use tarn_fs::{Errno, Handle, LockRequest, Position, Result};
+use tarn_fs::{Cause, Errno, Handle, Io, LockRequest, Position, Result};
 
 use crate::kernel_cache::KernelCache;
+use crate::open_files::OpenFile;
 
 /// How a lock file starts. Its name does not tell, since a link may give it any.
 const MAGIC: [u8; 4] = 0xBEEF_C0DE_u32.to_ne_bytes();
+
+/// Where a data file has the same number, after the header of its first page.
+const DATA_MAGIC_AT: u64 = 16;
+
+/// Whether any process here believes that it has a database to itself, though a lapse has ended its lock.
+pub(crate) fn has_lost_lmdb_lock(cache: &KernelCache) -> bool {
+    let lost = cache.filesystem.locks.lost();
+    let is_lost = |file: &OpenFile| {
+        file.is_lmdb_lock_file.load(Ordering::Relaxed) && lost.contains(&file.ino)
+    };
+    !lost.is_empty() && cache.files.find(is_lost).is_some()
+}
+
+/// Fails if `handle` is on a data file that was open at a lapse. Another mount may have reused the pages of a transaction, which
+/// touches its lock file only as it begins and ends.
+pub(crate) async fn require_no_old_lmdb_data(
+    cache: &KernelCache,
+    handle: Handle,
+    ino: Ino,
+) -> Result<()> {
+    let filesystem = &cache.filesystem;
+    let is_old_data = filesystem.rejoining.was_open_at_lapse(ino)
+        && filesystem.reads.read(handle, DATA_MAGIC_AT, MAGIC.len() as u32).await?.bytes
+            == MAGIC[..];
+    if is_old_data { Err(Io(Cause::LostLock)) } else { Ok(()) }
+}
 
 /// Treats the lock on the first byte of a database's lock file specially.
 pub(crate) struct Lmdb {
