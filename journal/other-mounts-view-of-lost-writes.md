@@ -1,0 +1,34 @@
+# What do other mounts see of lost writes?
+
+[The stop](stopping-after-lost-writes.md) protects only the mount that has outlived them. An independent hunt listed four ways in which another mount goes on without them.
+One build had a switch for each remedy. **Only the mark for appends was kept.** The times are rough: medians of 15, in one run on four busy cores, with a store of 30 ms.
+
+| Build | A lone mount rewrites a file | It commits to SQLite | It appends and closes | Two mounts each append and sync | Rotating a dead mount's synced log |
+| --- | ---: | ---: | ---: | ---: | --- |
+| As it was | 34 ms | 143 ms | 34 ms | 72 ms | works |
+| **Appends are marked until their commit** | 33 | 144 | 34 | 73 | works |
+| They are marked while their descriptor is open | 35 | 141 | 33 | 76 | `EIO` |
+| A lone mount's mark waits for the store | 67 | 207 | 35 | 74 | works |
+
+## A rename without a dead mount's appends: mended, unless it was cut off
+
+[The first design](marks-of-unsaved-writes.md) spared logs a mark, for three reasons. It costs a transaction for each commit, but that waits only for its second copy, and did not show above. Many mounts that share one log over a slow network were not timed.
+It would wait out outages, so an append now does without a mark that cannot be set. And a crash would bar the log's rotation. It does, but only over another file, only if lines were really lost, and only until the next commit.
+The mark has the reason of a new file, which other appenders' `fsync`s pass over, and which release 0.2.0 knows.
+
+A mark that lasts as long as the descriptor would cover a cut too. But it turns every open log of a vanished worker into a loss, and of every fork and snapshot, though nothing is missing. That needs an operator for no reason, and is the worse bug.
+
+## A lone mount's first second of writes: open
+
+With the mark stored before the write returns, the case holds, and so do 22 cases of lone mounts in outages. But each save in place then waits for two PUTs, on the most common kind of mount.
+The trial also made `tarn batch` and rebuildable directories wait, which would have to be undone from the adapter, since only that knows of batches. What it buys is small: every program that knew of the write has died with that mount, and the next finds the file as after a disk's crash.
+A narrower wait, for files that are empty, was not built.
+
+## A writer's `fsync` without a dead mount's writes: open
+
+With that `fsync` failing once, the case holds, and so do 14 cases of databases. But after a mount has died in a large transaction, SQLite's first query on another gives `SQLITE_IOERR_FSYNC`, since it syncs the journal before it rolls back. That is a false error after an ordinary crash, in place of a success through a descriptor that made none of those writes.
+
+## Another mount's swap of directories, before kept writes: open
+
+Nothing was built, since each way fails on reading. The keeping mount can mark the directories above its file only once the outage is over, and the other mount can rename them at that same moment. Marks that are set beforehand would cost each new file a write for every ancestor.
+The renaming mount could look for marks beneath the directory, but that takes time in the size of the tree. The steward could hold such renames until every mount has said that it keeps nothing, which needs a new message and a level.
