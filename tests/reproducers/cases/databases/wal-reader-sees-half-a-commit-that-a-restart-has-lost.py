@@ -9,15 +9,14 @@ from connections import Connection, FailedError
 
 def run(rig):
     rig.start(latency="2")
-    a = rig.mount("a", "--restart")
     for scene in "nothing", "goes-on", "followed":
-        path = a / scene
+        path = rig.mount(scene, "--restart") / scene
         Connection(path, "pragma journal_mode = wal", "create table x (v)", "create table y (v)", "insert into x values (99)", "insert into y values (0)").close()
         writer = Connection(path, "pragma synchronous = normal", "update x set v = 100")
         reader = Connection(path, "select v from x", options="mode=ro")
         writer.ask("begin", "update x set v = v - 30", "update y set v = v + 30", "commit")
         x = reader.value("begin", "select v from x")
-        rig.restart("a")
+        rig.restart(scene)
         if scene == "followed":
             writer.kill()
             writer.process.wait()
