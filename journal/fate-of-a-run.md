@@ -18,4 +18,4 @@ and a keeper that killed a run which the daemon thought alive. Twice, the close 
 A rewrite that two descriptors have staged, or that has lasted until a commit, is not taken back. The abort is given 3 s, since a run must end even beside a stopped daemon.
 
 **Which failed calls give 125?** Those that say nothing of the call or its file: no store, no answer in time, a lapse, an earlier daemon, and the daemon's stop. Damaged bytes, a conflict and a file with lost writes do not,
-since a control plane would start such a job again for ever. The note lasts as long as the run, so a shell that met an outage long ago gives 125 for `exit 1`.
+since a control plane would start such a job again for ever. An heir that has no store does not know whose call it fails, so that counts for every run. The note lasts as long as the run, so a shell that met an outage long ago gives 125 for `exit 1`.

@@ -31,6 +31,9 @@ use crate::programs::Sqlite;
 use crate::timing::{VIGIL_DELAY, VIGIL_INTERVAL};
 use crate::write_calls::SavedCall;
 
+/// No request has this id. Its record tells the heir that some call has run out of time, which may have been a run's.
+const ANY_REQUEST: Id = Id(0, 0);
+
 /// An heir's vigil, which lasts until that serves or ends.
 pub struct Vigil {
     stop: oneshot::Sender<()>,
@@ -171,6 +174,7 @@ impl Watch {
         for (id, held) in ended {
             if is_overdue(&held) {
                 self.queues.note_failure(held.heading, Began::At(held.since), false);
+                self.record(ANY_REQUEST, Arrival::Failed);
             }
             let error = match held.heading.read_through() {
                 Some(handle) => Sqlite::unserved_read_error(&self.estate, handle),

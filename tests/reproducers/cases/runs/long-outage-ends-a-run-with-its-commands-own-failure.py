@@ -1,5 +1,9 @@
-"""A command that fails after a long outage has failed its `fsync` gives 125. One that fails by itself meanwhile keeps its own status."""
+"""A command that fails after a long outage has failed its `fsync` gives 125. One that fails by itself meanwhile keeps its own status.
+
+The same holds if the call is failed by an heir that has no store.
+"""
 import os
+import signal
 import subprocess
 
 JOB = """
@@ -16,18 +20,22 @@ except OSError:
 
 def run(rig):
     rig.start(latency="5")
-    a = rig.mount("a")
-    (a / "directory").mkdir()
+    rig.tarn("create", "s3://b/other", check=True)
+    a, restarted = rig.mount("a"), rig.mount("restarted", "--restart", url="s3://b/other")
     failures, failed = os.pipe()
-    options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-    job = subprocess.Popen([rig.binary, "run", a, "--pass-fd", str(failed), "--", "python3", "-c", JOB, str(failed)], cwd=a, pass_fds=[failed], **options)
+    options, jobs = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}, []
+    for mount in a, restarted:
+        (mount / "directory").mkdir()
+        jobs.append(subprocess.Popen([rig.binary, "run", mount, "--pass-fd", str(failed), "--", "python3", "-c", JOB, str(failed)], cwd=mount, pass_fds=[failed], **options))
     os.close(failed)
     idle = subprocess.Popen([rig.binary, "run", a, "--", "sh", "-c", "echo; read go; exit 3"], **options)
-    assert job.stdout.readline() and idle.stdout.readline()
+    assert all(command.stdout.readline() for command in (*jobs, idle))
     rig.control(down=True)
-    job.stdin.write(b"\n")
-    assert os.read(failures, 1)
+    os.kill(rig.pids["restarted"], signal.SIGKILL)
+    for job in jobs:
+        job.stdin.write(b"\n")
+    assert os.read(failures, 1) and os.read(failures, 1)
     rig.control(down=False)
     idle.stdin.write(b"\n")
-    statuses = job.wait(90), idle.wait(90)
-    rig.expect(statuses == (125, 3), f"the job and the idle command gave {statuses}")
+    statuses = [command.wait(90) for command in (*jobs, idle)]
+    rig.expect(statuses == [125, 125, 3], f"the two jobs and the idle command gave {statuses}")
