@@ -15,7 +15,9 @@ and a keeper that killed a run which the daemon thought alive. Twice, the close 
 | Lose it, as after a loss | The file would be left with lost writes, and a killed guest would end the whole run. |
 | **Take it back** | The file stays as it was saved. Only what would cut saved bytes is taken back, so a new log keeps its lines. |
 
-A rewrite that two descriptors have staged, or that has lasted until a commit, is not taken back. The abort is given 3 s, since a run must end even beside a stopped daemon.
+The first version took a rewrite back at its own handle's close, while the aborted run lasted. A tester got past that by a lock's descriptor, a program that was slow to die, and a terminal's hang-up.
+Now it is taken back at any close of the file by a thread that a signal is killing, if only handles of a run that is over have staged it. A closer that lives may be an outsider with a passed descriptor, so its close commits.
+A rewrite that has lasted until a commit is not taken back, and a shell's `>` commits its truncation at once. An heir does not know the handles of a run that has gone. The abort is given 3 s, since a run must end even beside a stopped daemon.
 
 **Which failed calls give 125?** Those that say nothing of the call or its file: no store, no answer in time, a lapse, an earlier daemon, and the daemon's stop. Damaged bytes, a conflict and a file with lost writes do not,
 since a control plane would start such a job again for ever. An heir that has no store does not know whose call it fails, so that counts for every run. The note lasts as long as the run, so a shell that met an outage long ago gives 125 for `exit 1`.

@@ -135,13 +135,15 @@ pub struct Batches {
     gated_count: AtomicUsize,
     /// How many runs have been ended, which spares the lock too.
     ended_count: watch::Sender<usize>,
+    /// The handles that were opened for writing in runs that have gone, whose programs can take long to die.
+    orphaned: Mutex<BTreeSet<Handle>>,
     shares: Shares,
 }
 
 impl Batches {
     pub(crate) fn new(context: Arc<Context>) -> Self {
-        let (running, gated, gated_count, ended_count, shares) = Default::default();
-        Self { context, running, gated, gated_count, ended_count, shares }
+        let (running, gated, gated_count, ended_count, orphaned, shares) = Default::default();
+        Self { context, running, gated, gated_count, ended_count, orphaned, shares }
     }
 
     /// Gives a lapse a moment to end, if it will by itself, so that a run can begin as soon as a failed one has ended.
@@ -438,7 +440,11 @@ impl Batches {
             );
         }
         let ended = batches.remove(&handle).inspect(|batch| self.record_end(handle, batch));
-        let was_run = ended.as_ref().is_some_and(|batch| batch.spell.is_some());
+        let run = ended.as_ref().filter(|batch| batch.spell.is_some());
+        let (was_run, mut orphaned) = (run.is_some(), self.orphaned.lock());
+        orphaned.extend(run.into_iter().flat_map(|run| &run.opened));
+        orphaned.remove(&handle);
+        drop(orphaned);
         if let Some((Some(ended), outer)) = ended.map(|batch| (batch.tag, batch.outer)) {
             self.unnest(&mut batches, ended, outer);
             self.count_ended(&batches);

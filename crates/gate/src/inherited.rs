@@ -9,8 +9,10 @@ use std::os::unix::fs::fchown;
 use std::os::unix::net::UnixStream;
 
 use rustix::fs::{
-    AtFlags, FileType, OFlags, SeekFrom, StatxFlags, fcntl_getfl, makedev, seek, statx, tell,
+    AtFlags, FileType, MemfdFlags, OFlags, SeekFrom, StatxFlags, fcntl_getfl, fstat, makedev,
+    memfd_create, seek, sendfile, statx, tell,
 };
+use rustix::io::Errno;
 use rustix::net::SocketType;
 use rustix::net::sockopt::{socket_acceptconn, socket_type};
 
@@ -20,6 +22,8 @@ use crate::terminal::Terminal;
 
 /// null, zero, full, random and urandom.
 const MUTE_DEVICES: [(u32, u32); 5] = [(1, 3), (1, 5), (1, 7), (1, 8), (1, 9)];
+
+const COPIED_BYTES_MAX: i64 = 256 << 20;
 
 /// A device and an inode. Descriptors of one file share a relay, which keeps their writes in order.
 type FileId = (u64, u64);
@@ -192,10 +196,9 @@ fn treatment(
             Err(Failure::Mappable(number))
         }
         FileType::RegularFile if file.0 == plan.gated_device => Ok(Treatment::AsItIs),
-        FileType::RegularFile if number == 0 && access == OFlags::RDWR => match reopen_to_read(0) {
-            Ok(_) => Ok(Treatment::ReopenToRead),
-            Err(_) => refuse("a writable file that this user may not open"),
-        },
+        FileType::RegularFile if number == 0 && access == OFlags::RDWR => {
+            Ok(Treatment::ReopenToRead)
+        }
         // It may be there to be locked, and a lock on a pipe would exclude nobody.
         FileType::RegularFile if number > 2 => refuse("a writable file on another filesystem"),
         FileType::CharacterDevice if is_mute => Ok(Treatment::AsItIs),
@@ -222,8 +225,25 @@ fn treatment(
 
 fn reopen_to_read(number: RawFd) -> io::Result<OwnedFd> {
     let flags = OFlags::RDONLY | OFlags::NOCTTY | OFlags::CLOEXEC;
-    let copy = rustix::fs::open(format!("/proc/self/fd/{number}"), flags, 0.into())?;
+    let reopen = |number| rustix::fs::open(format!("/proc/self/fd/{number}"), flags, 0.into());
+    let copy = match reopen(number) {
+        Err(Errno::ACCESS) => reopen(copy_to_memory(number)?.as_raw_fd()),
+        reopened => reopened,
+    }?;
     _ = tell(borrow(number)).and_then(|position| seek(&copy, SeekFrom::Start(position)));
+    Ok(copy)
+}
+
+/// For a file that this user may not open, such as another's temporary one.
+fn copy_to_memory(number: RawFd) -> io::Result<OwnedFd> {
+    let stat = fstat(borrow(number))?;
+    if !FileType::from_raw_mode(stat.st_mode).is_file() || stat.st_size > COPIED_BYTES_MAX {
+        return Err(io::Error::other(format!(
+            "this user may not open descriptor {number} again to read it; give it as a pipe, or read-only"
+        )));
+    }
+    let (copy, mut position) = (memfd_create("input", MemfdFlags::CLOEXEC)?, 0);
+    while sendfile(&copy, borrow(number), Some(&mut position), COPIED_BYTES_MAX as usize)? > 0 {}
     Ok(copy)
 }
 

@@ -34,6 +34,8 @@ use crate::net::{Entrance, Maker, Network, hides_landlock_rules};
 /// A door is busy only while it opens or closes.
 const PATIENCE: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(2);
+/// Among its exempt paths, this is a guest's offer to make its own sockets. A keeper of 0.2.0 finds no such file.
+const OFFER: &str = "";
 const ROOT: u32 = 0;
 
 /// A command's place in a run that others may join.
@@ -123,14 +125,12 @@ impl Guest {
             return refuse("it has Landlock rules without no_new_privs");
         }
         let is_apart = cgroup_of(getpid().as_raw()) != cgroup_of(first.pid());
-        let (orders, its_end) = is_apart.then(Link::pair).transpose()?.unzip();
         let line = Link::from(OwnedFd::from(socket));
-        line.send_with_descriptors(
-            &Vec::from_iter(exempt_sockets.iter().map(|it| it.as_os_str())),
-            its_end.as_ref().map(AsFd::as_fd).as_slice(),
-        );
-        let (token, [user_namespace, network, keeper]) =
-            line.receive_with_descriptors().ok_or_else(ended)?;
+        let paths = exempt_sockets.iter().map(|it| it.as_os_str());
+        line.send(&Vec::from_iter(paths.chain(is_apart.then_some(OFFER.as_ref()))));
+        let (token, mut given) = line.receive_with_any().ok_or_else(ended)?;
+        let orders = given.split_off(given.len().min(3)).pop().map(Link::from);
+        let [user_namespace, network, keeper] = given.try_into().map_err(|_| ended())?;
         SockRef::from(&line).set_read_timeout(None)?;
         let entrance = Arc::new(Entrance::from_parts([network, keeper], is_own));
         let user_namespace = is_own.then_some(user_namespace);
@@ -240,8 +240,10 @@ impl Guests {
 
     fn serve(&self, line: Link, another_user: Option<u32>) -> Option<()> {
         let _runtime = self.runtime.enter();
-        let (exempt_sockets, mut orders) = line.receive_with_any::<Vec<OsString>>()?;
-        let maker = orders.pop().map(|it| Maker::new(it.into())).transpose().ok()?;
+        let exempt_sockets: Vec<OsString> = line.receive()?;
+        let offers = exempt_sockets.iter().any(|it| it == OFFER);
+        let (maker, orders) = offers.then(Link::pair).transpose().ok()?.unzip();
+        let maker = maker.map(Maker::new).transpose().ok()?;
         let _exemption =
             self.network.exempt(exempt_sockets.into_iter().map(PathBuf::from).collect());
         let guest = getsockopt(&line, PeerCredentials).ok()?.pid();
@@ -249,11 +251,10 @@ impl Guests {
             File::open("/proc/self/ns/user").ok()?,
             self.network.guest_entrance(guest, another_user, maker).ok()?,
         );
-        line.send_with_descriptors(
-            &self.token,
-            &[user_namespace.as_fd(), network.as_fd(), keeper.as_fd()],
-        );
-        drop((user_namespace, network, keeper));
+        let mut given = vec![user_namespace.as_fd(), network.as_fd(), keeper.as_fd()];
+        given.extend(orders.as_ref().map(AsFd::as_fd));
+        line.send_with_descriptors(&self.token, &given);
+        drop((user_namespace, network, keeper, orders));
         loop {
             match line.receive()? {
                 Request::Pass => self.runtime.block_on(self.gate.pass()).ok()?,

@@ -5,6 +5,7 @@
 //! (`net`). Each `relay` reads what would leave, waits at the `gate`, and only then writes it.
 //! This crate knows nothing of what a barrier waits for. journal/run.md has the alternatives.
 
+mod cookie;
 pub mod foreground;
 mod front;
 mod gate;

@@ -17,7 +17,7 @@ use crate::plan::Failure;
 
 /// Room for a path.
 const MESSAGE_BYTES_MAX: usize = 8 << 10;
-const DESCRIPTORS_MAX: usize = 3;
+const DESCRIPTORS_MAX: usize = 4;
 
 /// From the keeper.
 #[derive(Serialize, Deserialize)]

@@ -10,11 +10,12 @@ use std::{fs, io, process, thread};
 use nix::sys::prctl;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, getpid};
-use rustix::net::sockopt::set_socket_linger;
 use rustix::process::{
     PidfdFlags, PidfdGetfdFlags, WaitId, WaitIdOptions, pidfd_getfd, pidfd_open, waitid,
 };
+use socket2::{Domain, Socket, Type};
 
+use crate::cookie::cookie;
 use crate::plan::Barrier;
 
 /// One that waits for a paused filesystem cannot die yet, but will never run again.
@@ -103,13 +104,20 @@ fn signal_all(signal: Signal, spared: &[Pid]) -> HashSet<Pid> {
 fn reset_at_close(member: Pid) -> Option<()> {
     let id = rustix::process::Pid::from_raw(member.as_raw())?;
     let process = pidfd_open(id, PidfdFlags::empty()).ok()?;
+    let own_network = cookie(&Socket::new(Domain::UNIX, Type::STREAM, None).ok()?).ok()?;
     let is_socket = |entry: &fs::DirEntry| {
         fs::read_link(entry.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
     };
     let entries = fs::read_dir(format!("/proc/{member}/fd")).ok()?.flatten().filter(is_socket);
     for number in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
-        _ = pidfd_getfd(&process, number, PidfdGetfdFlags::empty())
-            .map(|socket| set_socket_linger(socket, Some(Duration::ZERO)));
+        // A listener, or a socket that was exempt, may go on serving other programs.
+        if let Ok(socket) =
+            pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).map(Socket::from)
+            && socket.peer_addr().is_ok()
+            && cookie(&socket).is_ok_and(|it| it != own_network)
+        {
+            _ = socket.set_linger(Some(Duration::ZERO));
+        }
     }
     Some(())
 }

@@ -1,6 +1,6 @@
 //! How a run's owner gives it up, and learns that a command has failed through no fault of its own.
 
-use super::{BatchTag, Batches};
+use super::{BatchRoot, BatchTag, Batches};
 use crate::{Handle, Result};
 
 impl Batches {
@@ -15,10 +15,17 @@ impl Batches {
         Ok(())
     }
 
-    /// Whether `handle` has been opened for writing in such a run.
-    pub fn is_cut_off(&self, handle: Handle) -> bool {
-        self.has_ended_run()
-            && self.running.lock().values().any(|it| it.is_aborted && it.opened.contains(&handle))
+    /// Whether `handle` has been opened for writing in a run that has been aborted, or has gone, or whose keeper `has_died`.
+    pub fn is_cut_off(&self, handle: Handle, has_died: impl Fn(BatchRoot) -> bool) -> bool {
+        let runs = {
+            let batches = self.running.lock();
+            let runs = batches.values().filter(|it| it.opened.contains(&handle));
+            Vec::from_iter(runs.map(|it| (it.is_aborted, it.maker.map(|it| it.root))))
+        };
+        let is_over = |(is_aborted, root): (bool, Option<BatchRoot>)| {
+            is_aborted || root.is_some_and(|root| root.is_keeper && has_died(root))
+        };
+        runs.into_iter().any(is_over) || self.orphaned.lock().contains(&handle)
     }
 
     /// Forgets a run that has had no member, though its handle stays open.

@@ -16,6 +16,7 @@ use socket2::{Domain, Socket, Type};
 use super::device;
 use super::netlink::{attribute, request};
 use super::sockets::{family, local_address, octets, on_a_spare_thread};
+use crate::cookie::cookie;
 use crate::user::User;
 
 /// The loopback device's index, in every namespace.
@@ -240,16 +241,4 @@ fn host_addresses() -> io::Result<Vec<(IpAddr, InterfaceFlags)>> {
         Some((ip, interface.flags))
     });
     Ok(addresses.collect())
-}
-
-/// Identifies the namespace that a socket is in.
-pub(super) fn cookie(socket: &Socket) -> io::Result<u64> {
-    let (mut cookie, mut length) = (0u64, 8);
-    let (socket, value) = (socket.as_raw_fd(), (&raw mut cookie).cast());
-    // SAFETY: the kernel writes the eight bytes of `cookie`.
-    let got = unsafe {
-        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_NETNS_COOKIE, value, &mut length)
-    };
-    nix::Error::result(got)?;
-    Ok(cookie)
 }

@@ -14,11 +14,11 @@ use rustix::io::Errno;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::census::Census;
-use super::namespace::cookie;
 use super::owners::as_peer_of;
 use super::roster::Roster;
 use super::sides::Sides;
 use super::sockets::{SO_PASSRIGHTS, set_option};
+use crate::cookie::cookie;
 use crate::user::User;
 
 /// The C library tries these by itself, and does without them. Holding them would stall it in an outage.
