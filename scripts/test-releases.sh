@@ -37,4 +37,4 @@ for earlier in "$EARLIER_TARN" "$OUTDATED_TARN"; do
         tests/reproducers/run target/release/tarn tests/reproducers/{upgrade,upgrade_forks,upgrade_beside}.py
 done
 isolate 20m env NEXT_TARN="$work/next" \
-    tests/reproducers/run target/release/tarn tests/reproducers/{outdated_release,last_release,next_release}.py
+    tests/reproducers/run target/release/tarn tests/reproducers/{outdated_release,last_release,last_release_guest,last_release_pid,next_release}.py

@@ -94,6 +94,8 @@ struct Batch {
     tag: Option<BatchTag>,
     /// The batch that its maker is in, which answers for its losses too.
     outer: Option<BatchTag>,
+    /// Whether it has joined that one, and so has no gate of its own.
+    is_guest: bool,
     defers_syncs: bool,
     /// A user besides its maker whose runs may be nested in it.
     shared_with: Option<u32>,
@@ -271,7 +273,7 @@ impl Batches {
         let chosen = batches.iter().filter(|(directory, it)| is_chosen(**directory, it));
         let runs = BTreeSet::from_iter(chosen.filter_map(|(_, it)| it.spell.and(it.tag)));
         for (directory, batch) in &mut *batches {
-            let is_guest = batch.spell.and(batch.outer).is_some_and(|it| runs.contains(&it));
+            let is_guest = batch.is_guest && batch.outer.is_some_and(|it| runs.contains(&it));
             if is_guest || is_chosen(*directory, batch) {
                 end(batch);
                 self.record(*directory, batch);

@@ -16,7 +16,7 @@ impl Batches {
         // So no batch comes to be inside itself.
         let has_inner = batches.values().any(|it| it.outer == inner.tag);
         require(inner.outer.is_none() && inner.tag != Some(outer) && !has_inner, libc::EBUSY)?;
-        batches.entry(run).and_modify(|it| it.outer = Some(outer));
+        batches.entry(run).and_modify(|it| (it.outer, it.is_guest) = (Some(outer), true));
         self.record(run, &batches[&run]);
         Ok(())
     }

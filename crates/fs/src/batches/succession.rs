@@ -25,6 +25,7 @@ struct CommandRecord {
     #[n(10)] is_root_keeper: Option<bool>,
     #[n(11)] has_failed_call: Option<bool>,
     #[n(12)] is_aborted: Option<bool>,
+    #[n(13)] is_guest: Option<bool>,
 }
 
 /// All is recorded under the lock of `running`.
@@ -43,6 +44,7 @@ impl Batches {
             shared_with: batch.shared_with,
             root_started: batch.maker.and_then(|it| it.root.started),
             is_root_keeper: batch.maker.map(|it| it.root.is_keeper),
+            is_guest: Some(batch.is_guest),
             is_aborted: Some(batch.is_aborted),
             has_failed_call: Some(batch.has_failed_call),
         });
@@ -109,6 +111,7 @@ impl Batches {
                     shared_with: record.shared_with,
                     has_lost_writes,
                     has_untold_loss,
+                    is_guest: record.is_guest.unwrap_or_default(),
                     is_aborted: record.is_aborted.unwrap_or_default(),
                     has_failed_call: record.has_failed_call.unwrap_or_default(),
                     _slot,
