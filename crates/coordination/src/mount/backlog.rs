@@ -7,19 +7,14 @@
 //! it knows has reached a limit, and keeps what it has added since that answer within a *window*. The lanes then hold at
 //! most the limit and all the mounts' windows.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tarn_host::Moment;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
-use super::liveness::Liveness;
 use super::shared::Mount;
 use super::state::State;
-use super::view::Generation;
+use super::window::{LaneRoom, Standstill};
 use crate::timing::{CHECKPOINTING, ROOM_PATIENCE};
 
 /// What a commit of up to [`LaneRoom::BYTES_MAX`] may do, by its size. The smaller have more room, so that a copy does not hold up an editor.
@@ -39,26 +34,6 @@ const SMALL: Class = Class { limit: 128 * MIB, windows: 64 * MIB, excess: MIB / 
 const MEDIUM: Class = Class { limit: 64 * MIB, windows: 64 * MIB, excess: 0, waits: true };
 const LARGE: Class = Class { limit: 16 * MIB, windows: 32 * MIB, excess: 0, waits: false };
 
-/// One commit's right to put bytes in the lanes. Keep it until that commit has been made or given up.
-pub struct LaneRoom {
-    bytes: usize,
-    reserved: Arc<AtomicUsize>,
-}
-
-/// What fills this mount's window, besides its outbox.
-#[derive(Default)]
-pub(super) struct Window {
-    /// The bytes of every [`LaneRoom`].
-    reserved: Arc<AtomicUsize>,
-    /// When the steward was told of a segment, and its chunks' bytes, until a later heartbeat has been answered.
-    reported: VecDeque<(Moment, usize)>,
-    reported_bytes: usize,
-}
-
-/// Since when the backlog has been large enough for a checkpoint to be under way, with no new index.
-#[derive(Clone, Copy)]
-pub(super) struct Standstill(Generation, Moment);
-
 impl Class {
     fn of(bytes: usize) -> Self {
         match bytes {
@@ -66,17 +41,6 @@ impl Class {
             ..MIB => MEDIUM,
             _ => LARGE,
         }
-    }
-}
-
-impl LaneRoom {
-    /// Up to this much may travel in a segment, which is quicker than a pack and then a segment.
-    pub const BYTES_MAX: usize = 4 << 20;
-}
-
-impl Drop for LaneRoom {
-    fn drop(&mut self) {
-        self.reserved.fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
 
@@ -124,12 +88,8 @@ impl State {
     pub(super) fn note_reported(&mut self, bytes: usize) {
         let mut liveness = self.liveness.lock();
         self.window.forget_answered(&liveness);
-        if bytes > 0 {
-            self.window.reported.push_back((self.now, bytes));
-            self.window.reported_bytes += bytes;
-            if self.window.reported_bytes >= self.window_bytes(&LARGE) / 4 {
-                liveness.beat(self.now);
-            }
+        if bytes > 0 && self.window.report(self.now, bytes) >= self.window_bytes(&LARGE) / 4 {
+            liveness.beat(self.now);
         }
     }
 
@@ -152,23 +112,5 @@ impl State {
         let is_awaited = backlog >= LaneRoom::BYTES_MAX
             && self.roster.suspended.iter().any(|writer| self.roster.may_resume(*writer));
         (is_late || is_awaited) && self.session.as_ref().is_some_and(|it| it.hosts_steward)
-    }
-}
-
-impl Window {
-    fn bytes(&self) -> usize {
-        self.reserved.load(Ordering::Relaxed) + self.reported_bytes
-    }
-
-    fn reserve(&self, bytes: usize) -> LaneRoom {
-        self.reserved.fetch_add(bytes, Ordering::Relaxed);
-        LaneRoom { bytes, reserved: self.reserved.clone() }
-    }
-
-    fn forget_answered(&mut self, liveness: &Liveness) {
-        let answered_for = liveness.answered_for();
-        while let Some((_, bytes)) = self.reported.pop_front_if(|it| Some(it.0) <= answered_for) {
-            self.reported_bytes -= bytes;
-        }
     }
 }

@@ -12,7 +12,6 @@ use tarn_format::{Epoch, Head, Ino, Key, KeyRange, Term, WriterId};
 use tarn_host::{Moment, Secret, Task};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::backlog::{Standstill, Window};
 use super::budget::Budget;
 use super::bursts::Bursts;
 use super::deputy::Kept;
@@ -25,6 +24,7 @@ use super::outbox::Loss;
 use super::session::Session;
 use super::stop::Stop;
 use super::view::View;
+use super::window::{Standstill, Window};
 use super::writer::{Life, Writer};
 use crate::MountError;
 use crate::keeper::Deputy;
