@@ -48,3 +48,23 @@ A segment begins with the length of its metadata, so a ranged read is enough, an
 
 A mount gives up 25 s after its recovery last read a later slot. Counting requests would not do, since a damaged lane is read again every second.
 A mount that is waiting for another's recovery sees none of that, and gives up as before. Commands that read the lanes without a steward, such as `tarn fsck`, still read segments whole.
+
+A volume that e47d27c6 had left with 1,581 MiB in its lanes was mounted in 1.0 s over a link of 80 Mbit/s.
+
+## What it gains and costs
+
+The store answered in 20 to 80 ms. A peak counts segments that were about to be deleted.
+
+| Load | Build | Lanes' peak | Saved | Median close | Largest daemon |
+| --- | --- | --- | --- | --- | --- |
+| 25 mounts of 14 threads, files of 1.6 to 3.3 MB, for 25 s | Before | 1,531 MiB | 108 MiB/s | 8.0 s | 1,049 MiB |
+| | After | 121 MiB | 359 MiB/s | 2.1 s | 234 MiB |
+| 4 mounts of 8 threads, files of 0.1 to 0.9 MB, for 15 s | Before | 292 MiB | 92 MiB/s | 0.11 s | 230 MiB |
+| | After | 242 MiB | 77 MiB/s | 0.13 s | 226 MiB |
+
+So a flood of files under 1 MiB is a sixth slower. It goes at the pace of checkpoints, and we suppose that each part's own run and swap are the cause. A commit that goes in a pack takes one more round trip, and a compaction later gathers the packs under 2 MiB.
+
+## In the simulator
+
+Its files are too small to reach any of these limits. So a patched build also ended a part at every segment, read 40 bytes of each at first, and for 1,000 seeds divided the limits by 8,192.
+Five of those seeds failed, and seven of some 600 more without that division, all because an unmount took too long. In the two that we read, it was going through over a hundred parts. No other judge failed.
