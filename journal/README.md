@@ -157,6 +157,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | --- | --- |
 | [How can two releases share a volume?](tagged-format.md) | Numbered fields, and a level that rises only on command. |
 | [Must this release share one with the last?](level-2.md) | No. Its first writable mount waits out the older ones, and raises the level. |
+| [What needs level 3?](level-3.md) | Only encryption. The rest was changed so that release 0.2.0 cannot misread it. |
 | [What may a reader that cannot write assume of a silent writer?](read-only-keys.md) | Nothing. It waits or refuses, and LMDB with no lock is refused. Both this and level 2 [were attacked](attacks/level-and-readers.md). |
 | [Do the table and the replacing of daemons survive a stranger?](probing-tables-and-heirs.md) | Their protocols did. Thirteen faults at their edges were found, and twelve mended. |
 | [How is a daemon replaced under a mount in use?](replacing-a-daemon.md) | Its sentinel starts an heir, which resumes from a record in shared memory. An upgrade is a well-timed death. |
