@@ -256,9 +256,8 @@ impl Volume {
         Ok(self.setup_on(network, disk_cache))
     }
 
-    pub(crate) async fn listen(&self, network: &NetworkArgs) -> Result<TlsNetwork, Failure> {
-        network.check()?;
-        // A snapshot is a volume of its own, and nothing in its head keeps a steward out.
+    /// Fails if its URL is a snapshot's own. That is a volume like any other, and nothing in its head keeps a change out.
+    pub(crate) async fn check_is_no_snapshot(&self) -> Result<(), Failure> {
         if !self.is_snapshot
             && self.url.contains("/snapshot/")
             && let Ok(head) = self.head().await
@@ -267,6 +266,12 @@ impl Volume {
             return Err(Failure::of(Kind::Refused, "it is a snapshot, which never changes")
                 .hint(format!("Name it as {volume}@NAME, or fork it by this URL.")));
         }
+        Ok(())
+    }
+
+    pub(crate) async fn listen(&self, network: &NetworkArgs) -> Result<TlsNetwork, Failure> {
+        network.check()?;
+        self.check_is_no_snapshot().await?;
         let bind = |listen| {
             TlsNetwork::bind(self.url.clone(), listen, network.advertise.clone(), &self.endpoint)
         };

@@ -23,6 +23,7 @@ mod steps;
 mod target;
 mod versions;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
@@ -159,11 +160,20 @@ impl Job<'_> {
         let placing = async {
             let (private, held) = scratch.make(tree.root()).at(merge.directory)?;
             lock = Some(held);
-            let staged = self.stage((&scratch, &private), &mut merged, stop, on_progress).await?;
+            let staged =
+                self.stage((&scratch, &private), &mut merged, stop.as_mut(), on_progress).await?;
             let Some((stamps, versions)) = staged else { return Ok(None) };
             let ino = private.metadata().at(merge.directory)?.ino();
             let private = Private { name: scratch.name_while_copying(), ino };
-            let unmerged = self.place(&Steps { tree, plan, private, stamps }, &mut merged).await?;
+            let is_stopped = &Cell::new(false);
+            let steps = Steps { tree, plan, private, stamps, is_stopped };
+            let unmerged = match select(stop, pin!(self.place(&steps, &mut merged))).await {
+                Either::Left(((), placing)) => {
+                    is_stopped.set(true);
+                    placing.await?
+                }
+                Either::Right((unmerged, _)) => unmerged?,
+            };
             merged.changes = plan.changes(&unmerged);
             Ok(Some(versions::bases(merge.subtree, plan, &versions, &unmerged)))
         };

@@ -71,11 +71,11 @@ impl Names {
                 if !may_move(source.ino, exchanged.map(|entry| entry.ino)) {
                     return Ok(Attempt::Declined);
                 }
-                for (file, stamp) in [Some(source), exchanged].into_iter().zip(stamps) {
-                    if let Some(condition) = file.zip(stamp) {
-                        self.require_stamp(transaction, condition, &mut checked)?;
-                    }
+                let conditions = [Some(source).zip(stamps[0]), exchanged.zip(stamps[1])];
+                for condition in conditions.into_iter().flatten() {
+                    self.require_stamp(transaction, condition, &mut checked)?;
                 }
+                let is_going = |ino: &Ino| conditions.iter().flatten().any(|it| it.0.ino == *ino);
                 self.rebuildable.note_name(source, &to);
                 let moving = [source].into_iter().chain(exchanged);
                 let directories = moving.clone().filter(|entry| entry.kind == Kind::Directory);
@@ -94,7 +94,7 @@ impl Names {
                     }
                 }
                 rename(transaction, caller, (&from, source), (&to, target), mode, now)?;
-                for ino in files.filter(|_| target != Some(source)) {
+                for ino in files.filter(|ino| target != Some(source) && !is_going(ino)) {
                     self.commits.collect_in(transaction, (ino, purpose), &mut collected)?;
                 }
                 let removed = replaced.map(|entry| self.removed_file(transaction, entry));

@@ -10,7 +10,7 @@ use super::Names;
 use crate::commit::Collected;
 use crate::error::require;
 use crate::marks::Purpose;
-use crate::{Result, inode, xattr};
+use crate::{Cause, Io, Result, inode, xattr};
 
 /// SQLite locks some of these bytes of a database during a transaction, and in WAL mode for as long as it has that open.
 const SQLITE_LOCKS: Range<u64> = 0x4000_0000..0x4000_0200;
@@ -35,7 +35,11 @@ impl Names {
         }
         require(!self.context.open.has_staged(file.ino), libc::ECANCELED)?;
         // What this brings is committed, and the transaction then runs again.
-        self.commits.collect_in(transaction, (file.ino, Purpose::Replace), collected)
+        match self.commits.collect_in(transaction, (file.ino, Purpose::Replace), collected) {
+            // Writes that are lost already keep no file from going.
+            Err(Io(Cause::LostWrites)) => Ok(()),
+            collected => collected,
+        }
     }
 
     fn stamp_in(&self, transaction: &mut Transaction<'_>, ino: Ino) -> Result<Stamp> {

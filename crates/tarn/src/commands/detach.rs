@@ -32,6 +32,7 @@ pub(crate) fn run(args: Args) -> Result<(), Failure> {
 }
 
 async fn detach(Args { url, network, format }: &Args) -> Result<(), Failure> {
+    Volume::at(url)?.check_is_no_snapshot().await?;
     let attempt = async |volume: Volume| {
         let (bar, show) = progress::bar();
         let outcome = tarn_volume::detach(volume.store, &show).await;

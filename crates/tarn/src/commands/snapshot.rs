@@ -52,6 +52,7 @@ pub(crate) fn run(
 
 async fn take(url: &VolumeUrl, name: &SnapshotName, format: Format) -> Result<(), Failure> {
     let volume = Volume::at(url)?;
+    volume.check_is_no_snapshot().await?;
     let network = volume.dialler().await;
     tarn_volume::take_snapshot(volume.store, name, network.as_deref()).await?;
     let json = json!({ "url": format!("{url}@{name}"), "name": name.to_string() });

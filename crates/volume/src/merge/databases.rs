@@ -21,9 +21,9 @@ pub(super) fn beside(path: &Path) -> Option<PathBuf> {
     (!matches!(stem, b"" | b"." | b"..")).then(|| path.with_file_name(OsStr::from_bytes(stem)))
 }
 
-/// The paths of the database that `path` is or belongs to, and of the files beside that.
-pub(super) fn files_with(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    let database = beside(path).unwrap_or(path.into()).into_os_string();
+/// The paths of `database` and of the files beside it.
+pub(super) fn files_of(database: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let database = database.as_os_str().to_owned();
     [""].into_iter().chain(ENDINGS).filter_map(move |ending| {
         let path = PathBuf::from(OsString::from_iter([&*database, ending.as_ref()]));
         (path.file_name()?.len() <= NAME_BYTES_MAX).then_some(path)
@@ -37,7 +37,7 @@ pub(super) fn may_be_one(row: &Row) -> bool {
     row.ours.iter().map(|it| &it.shape).chain(row.theirs.iter().map(|it| &it.shape)).any(has_pages)
 }
 
-/// Has the judged `rows` of one database come all from one side.
+/// Has the judged `rows` of one database, which is the first, come all from one side.
 pub(super) fn bind(rows: &mut [Row]) {
     let is_theirs = |row: &Row| matches!(row.verdict, Verdict::Changed | Verdict::Conflict);
     let is_unsaved = rows.iter().any(|row| row.verdict == Verdict::Unsaved);
@@ -46,8 +46,9 @@ pub(super) fn bind(rows: &mut [Row]) {
         .iter()
         .any(|row| row.verdict == Verdict::Agreed || is_theirs(row) || !row.offered.is_empty());
     let has_ours = rows.iter().any(|row| !row.has_base);
+    let database = rows.first().map(|row| row.path.clone());
     for row in rows {
-        row.is_bound = true;
+        row.database.clone_from(&database);
         let differs = is_theirs(row) || row.verdict == Verdict::Unchanged && !row.has_base;
         if is_unsaved && row.verdict != Verdict::Unchanged {
             row.verdict = Verdict::Unsaved;

@@ -26,7 +26,11 @@ pub(super) async fn set(
     unmerged: &BTreeSet<usize>,
     now: Time,
 ) -> Vec<(usize, io::Error)> {
-    let placed = plan.units.iter().flat_map(Clone::clone).filter(|row| plan.is_taken[*row]);
+    // Nothing was built from a directory within a new one.
+    let placed = plan.units.iter().flat_map(|unit| {
+        unit.clone().filter(|row| *row == unit.start || !plan.rows[*row].theirs_is_directory())
+    });
+    let placed = placed.filter(|row| plan.is_taken[*row]);
     // A merge that was killed may have put these in place, and not dated them.
     let left = plan.rows_with_news().filter(|row| {
         let row = &plan.rows[*row];

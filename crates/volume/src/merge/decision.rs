@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use rustix::process::geteuid;
 use tarn_format::{Ino, InodeSummary, Kind};
 
-use super::databases;
 use super::rows::{Row, Verdict};
 use super::target::Tree;
 use crate::lookup::each;
@@ -152,18 +151,16 @@ impl Plan {
         self.units.iter().flat_map(Range::clone).filter(|row| self.rows[*row].ours.is_some())
     }
 
-    /// The rows of all the files of each database that changes.
-    pub(super) fn rows_of_databases(&self) -> impl Iterator<Item = usize> {
-        let taken = self.rows.iter().zip(&self.is_taken).filter(|(row, it)| row.is_bound && **it);
-        taken
-            .flat_map(|(row, _)| databases::files_with(&row.path))
-            .filter_map(|it| self.row_at(&it))
-    }
-
-    /// That of the database beside which the file of `row` lies, if it does.
-    pub(super) fn database_of(&self, row: usize) -> Option<usize> {
-        let row = Some(&self.rows[row]).filter(|it| it.is_bound)?;
-        self.row_at(&databases::beside(&row.path)?)
+    /// For each database that changes, its row, and those of the files beside it.
+    pub(super) fn databases(&self) -> BTreeMap<usize, Vec<usize>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (number, row) in self.rows.iter().enumerate() {
+            if let Some(database) = row.database.as_ref().and_then(|it| self.row_at(it)) {
+                all.entry(database).or_default().extend(Some(number).filter(|it| *it != database));
+            }
+        }
+        all.retain(|database, beside| beside.iter().chain([database]).any(|it| self.is_taken[*it]));
+        all
     }
 
     fn row_at(&self, path: &Path) -> Option<usize> {
@@ -184,7 +181,8 @@ impl Plan {
         let tops = self.units.iter().map(|unit| unit.start);
         let replaced =
             (0..self.rows.len()).filter(|it| self.is_taken[*it] && self.rows[*it].ours.is_some());
-        let beside = self.rows_of_databases();
+        let beside =
+            self.databases().into_iter().flat_map(|(it, beside)| beside.into_iter().chain([it]));
         let rows = BTreeSet::from_iter(
             tops.chain(replaced).chain(beside).chain(self.originals.values().copied()),
         );

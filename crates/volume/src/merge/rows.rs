@@ -51,8 +51,8 @@ pub(super) struct Row {
     is_base_unknown: bool,
     /// Whether `theirs` is of a snapshot or a point, and may be older than the base.
     pub(super) may_be_old: bool,
-    /// Whether it is one of a database's files.
-    pub(super) is_bound: bool,
+    /// The database of whose files it is one.
+    pub(super) database: Option<PathBuf>,
     pub(super) offered: Vec<Option<InodeSummary>>,
     /// It is looked for only where it can matter.
     pub(super) ours: Option<Found>,
@@ -194,7 +194,10 @@ impl Survey<'_> {
         if row.is_base_unknown || !source.are_alike(row.base.as_ref(), row.version()).await? {
             row.verdict = Verdict::Changed;
         }
-        if let Some(state) = source.present.as_ref().filter(|_| recorded.is_some() && row.is_news())
+        if let Some(state) = source
+            .present
+            .as_ref()
+            .filter(|_| (recorded.is_some() || source.may_precede_start) && row.is_news())
         {
             let now = Stored::read(state, present).await?;
             let content = |it: &Stored| (it.summary.shape, it.summary.extents);
@@ -273,12 +276,14 @@ impl Survey<'_> {
             !matches!(row.verdict, Verdict::Unchanged | Verdict::LeftOut) || !row.offered.is_empty()
         });
         let candidates = changed.flat_map(|row| {
-            databases::beside(&row.path).or(databases::may_be_one(row).then(|| row.path.clone()))
+            databases::beside(&row.path)
+                .into_iter()
+                .chain(databases::may_be_one(row).then(|| row.path.clone()))
         });
         let read = async |database: PathBuf| {
             let (mut files, parent) =
                 (Vec::new(), above[database.parent().expect("it has a name")]);
-            for path in databases::files_with(&database) {
+            for path in databases::files_of(&database) {
                 let mut row = self.read_child(parent.entries, &path).await?;
                 if parent.is_in_target {
                     row.ours = self.tree.run(&path, Tree::look).await?;
@@ -300,7 +305,8 @@ impl Survey<'_> {
             databases::bind(&mut files);
             Ok::<_, VolumeError>(files)
         };
-        let files = each(BTreeSet::from_iter(candidates), read).await?.into_iter().flatten();
+        // A log can look like a database itself. Its own database has the shorter name, and so the last word.
+        let files = each(BTreeSet::from_iter(candidates), read).await?.into_iter().rev().flatten();
         level.extend(files.map(|row| (row.path.clone(), row)));
         Ok(())
     }

@@ -7,8 +7,8 @@ use std::path::PathBuf;
 
 use futures::future::{OptionFuture, try_join, try_join3};
 use tarn_format::{
-    Change, Digest, Entry, Head, InodeSummary, Key, Kind, Manifest, MergeKey, Part, Pin, PinKey,
-    Value,
+    Change, Digest, Entry, Head, InodeSummary, Key, Kind, Manifest, MergeKey, ObjectId, Part, Pin,
+    PinKey, Position, Value,
 };
 use tarn_store::Store;
 use tarn_upkeep::Tails;
@@ -28,6 +28,8 @@ pub(super) struct Source {
     pub(super) theirs: State,
     /// If that is a snapshot or a point, and so may be older than what has been merged, its volume as it is now.
     pub(super) present: Option<State>,
+    /// Whether `theirs` may be older than `start`, as a parent's snapshot can be.
+    pub(super) may_precede_start: bool,
     /// Its chunks are readable for as long as the fork's pin stays, except those that were only in the parent's lanes.
     pub(super) start: State,
     /// What the start has in common with the target.
@@ -44,8 +46,12 @@ impl Source {
         let pair = Pair::of(&theirs, (target, &head)).await?;
         let (starter, common) = (pair.starter().clone(), pair.common);
         let (start, record) = try_join(start_of(starter, &theirs), Record::read(pair)).await?;
+        let is_ancestor = start.lineage.volume().id != theirs.lineage.volume().id;
+        let may_precede_start =
+            is_ancestor && !theirs.is_present() && !follows(&theirs, &start, record.positions[0]);
         // A source that was older than the record would seem to have taken back what has been merged since.
-        let latest = (!record.is_empty()).then(|| State::take(&record.pair.stores[0]));
+        let latest =
+            (may_precede_start || !record.is_empty()).then(|| State::take(&record.pair.stores[0]));
         let mut present = OptionFuture::from(latest).await.transpose()?;
         if theirs.is_present() {
             theirs = present.take().unwrap_or(theirs);
@@ -56,7 +62,7 @@ impl Source {
         {
             return Err(VolumeError::Overtaken);
         }
-        Ok((Self { theirs, present, start, common }, record))
+        Ok((Self { theirs, present, may_precede_start, start, common }, record))
     }
 
     /// Every path at which the fork may differ from its start.
@@ -141,6 +147,20 @@ impl Source {
         });
         Ok(Some(inode).filter(|inode| is_pinned && has_extents_of(inode, file)))
     }
+}
+
+/// Whether a snapshot or a point of the volume that is at `position` is surely later than the `start` of its fork.
+fn follows(state: &State, start: &State, position: Position) -> bool {
+    let runs =
+        |it: &State| Vec::from_iter(it.view.head.manifest.runs.iter().map(|it| it.contents.object));
+    // A snapshot that was taken from the lanes has runs of its own, whose numbers say nothing.
+    let is_volumes =
+        |run: &ObjectId| state.lineage.maker_of(*run) == Some(state.lineage.volume().id);
+    let newest = runs(state).into_iter().filter(is_volumes).max();
+    let Some(ObjectId::Run { epoch, .. }) = newest else { return false };
+    start.lookup.changes.is_empty()
+        && newest > runs(start).into_iter().max()
+        && position.rolled_back_in.is_none_or(|it| it <= epoch)
 }
 
 fn has_extents_of(inode: &Inode, file: &InodeSummary) -> bool {

@@ -3,6 +3,7 @@
 //! A file leaves its path only by a rename that the daemon makes conditional on its [`Stamp`], and a directory only by
 //! `rmdir`. So the private directory never holds a save, and whoever finds it abandoned may remove it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs::{self, File, Permissions};
@@ -11,7 +12,9 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, RenameFlags, renameat, renameat_with, unlinkat};
+use rustix::fs::{
+    AtFlags, FlockOperation, RenameFlags, fcntl_lock, renameat, renameat_with, unlinkat,
+};
 use rustix::io::Errno;
 use tarn_format::Stamp;
 
@@ -37,6 +40,8 @@ pub(super) struct Steps<'a> {
     pub(super) plan: &'a Plan,
     pub(super) private: Private,
     pub(super) stamps: Stamps,
+    /// Once this is set, no step waits for a stalled writer.
+    pub(super) is_stopped: &'a Cell<bool>,
 }
 
 /// The directory with the copies. Each step finds it by name, so none is taken once another merge has begun to remove it.
@@ -58,24 +63,15 @@ impl Private {
 
 /// They stand for the files as the plan saw them only if [`Plan::overtaken_in`] finds nothing afterwards.
 pub(super) async fn read_stamps(tree: &Tree, plan: &Plan) -> Result<Stamps, VolumeError> {
-    let read = |tree: &Tree, path: &Path| {
-        let mut value = [0; 8];
-        let Some(file) = tree.find(path)? else { return Ok(Stamp(0)) };
-        match rustix::fs::getxattr(path_of(&file), Stamp::XATTR, &mut value) {
-            Err(Errno::OPNOTSUPP) => {
-                let why = "its daemon is too old to replace a file safely. Run `tarn upgrade` on that mount";
-                Err(io::Error::new(io::ErrorKind::Unsupported, why))
-            }
-            Err(Errno::STALE | Errno::NOENT) => Ok(Stamp(0)),
-            outcome => Ok(outcome.map(|_| Stamp(u64::from_le_bytes(value)))?),
-        }
-    };
     let stamp = async |row: usize| {
         let path = &plan.rows[row].path;
-        patiently(tree, path, read).await.at(&tree.path().join(path)).map(|stamp| (row, stamp))
+        patiently(tree, path, &Cell::new(false), read_stamp)
+            .await
+            .at(&tree.path().join(path))
+            .map(|stamp| (row, stamp))
     };
     // This also finds a database that stays, and is in use.
-    let mut files = BTreeSet::from_iter(plan.rows_that_go().chain(plan.rows_of_databases()));
+    let mut files = BTreeSet::from_iter(plan.rows_that_go().chain(plan.databases().into_keys()));
     files.retain(|row| plan.rows[*row].ours.as_ref().is_some_and(|it| !it.is_directory()));
     Ok(each(files, stamp).await?.into_iter().collect())
 }
@@ -84,9 +80,10 @@ impl Steps<'_> {
     /// Takes every step. Removals come after the new names, so a renamed file always has one.
     pub(super) async fn take(&self) -> Missed {
         let (plan, rows) = (self.plan, &self.plan.rows);
-        let (late, early): (Vec<_>, Vec<_>) = (0..plan.units.len())
-            .filter(|unit| rows[plan.units[*unit].start].theirs.is_some())
-            .partition(|unit| rows[plan.units[*unit].start].ours_is_directory());
+        let tops =
+            plan.units.iter().map(|unit| unit.start).filter(|row| rows[*row].theirs.is_some());
+        let (late, mut early): (Vec<_>, Vec<_>) =
+            tops.partition(|row| rows[*row].ours_is_directory());
         let (directories, files): (Vec<_>, Vec<_>) =
             plan.rows_that_go().partition(|row| rows[*row].ours_is_directory());
         let mut by_depth = BTreeMap::<_, Vec<_>>::new();
@@ -94,29 +91,37 @@ impl Steps<'_> {
             by_depth.entry(rows[row].path.iter().count()).or_default().push(row);
         }
 
+        let mut removed =
+            Vec::from_iter(files.into_iter().filter(|row| rows[*row].theirs.is_none()));
+        let mut databases = plan.databases();
+        let due = BTreeSet::from_iter(early.iter().chain(&removed).copied());
+        databases.values_mut().for_each(|beside| beside.retain(|row| due.contains(row)));
+        databases.retain(|_, beside| !beside.is_empty());
+        let bound = BTreeSet::from_iter(
+            databases.iter().flat_map(|(it, beside)| beside.iter().chain([it])),
+        );
+        early.retain(|row| !bound.contains(row));
+        removed.retain(|row| !bound.contains(row));
+
         let mut missed = Missed::new();
-        let is_beside = |row: &usize| plan.database_of(*row).is_some();
-        let (units_beside, early): (Vec<_>, _) =
-            early.into_iter().partition(|unit| is_beside(&plan.units[*unit].start));
-        self.place_all(early, &mut missed).await;
+        note(early, |row| self.place(row), &mut missed).await;
         let closed = |row: &usize| rows[*row].ours.as_ref().is_some_and(|it| it.shape.is_closed());
         for level in by_depth.values() {
             let open = |row| self.on_directory(row, |_, _, it| open_up(it).map(drop));
             note(level.iter().copied().filter(closed), open, &mut missed).await;
         }
-        let (mut beside, removed): (Vec<_>, Vec<_>) =
-            files.into_iter().filter(|row| rows[*row].theirs.is_none()).partition(is_beside);
-        note(removed, |row| self.remove_file(row), &mut missed).await;
-        // The files beside a database follow it, or stay with it.
-        let starts = units_beside.iter().map(|unit| plan.units[*unit].start);
-        for row in starts.chain(beside.iter().copied()) {
-            if plan.database_of(row).is_some_and(|it| missed.contains_key(&it)) {
-                missed.insert(row, None);
+        note(
+            databases.keys().copied(),
+            |row| self.change_database(row, &databases[&row]),
+            &mut missed,
+        )
+        .await;
+        for (database, beside) in &databases {
+            if missed.contains_key(database) {
+                missed.extend(beside.iter().map(|row| (*row, None)));
             }
         }
-        beside.retain(|row| !missed.contains_key(row));
-        note(beside, |row| self.remove_file(row), &mut missed).await;
-        self.place_all(units_beside, &mut missed).await;
+        note(removed, |row| self.remove_file(row), &mut missed).await;
         for level in by_depth.values().rev() {
             note(level.iter().copied(), |row| self.on_directory(row, remove), &mut missed).await;
             let left = level.iter().copied().filter(|row| closed(row) && missed.contains_key(row));
@@ -126,21 +131,53 @@ impl Steps<'_> {
             };
             note(left, close, &mut Missed::new()).await;
         }
-        self.place_all(late, &mut missed).await;
+        let late = Vec::from_iter(late.into_iter().filter(|row| !missed.contains_key(row)));
+        note(late, |row| self.place(row), &mut missed).await;
         missed
     }
 
-    async fn place_all(&self, units: Vec<usize>, missed: &mut Missed) {
-        let units =
-            BTreeMap::from_iter(units.into_iter().map(|it| (self.plan.units[it].start, it)));
-        let rows = Vec::from_iter(units.keys().copied().filter(|row| !missed.contains_key(row)));
-        note(rows, |row| self.place(row, units[&row]), missed).await;
+    /// Changes the database of `row` and then the files `beside` it, under a lock that keeps SQLite from reading a mixture.
+    async fn change_database(&self, row: usize, beside: &[usize]) -> io::Result<()> {
+        let (path, is_taken) = (&self.plan.rows[row].path, self.plan.is_taken[row]);
+        let change = async |row: usize| match self.plan.rows[row].theirs {
+            Some(_) => self.place(row).await,
+            None => self.remove_file(row).await,
+        };
+        let _lock = if is_taken {
+            // Whoever waited for a lock on the old file would go on with that, beside the new log.
+            let (private, copy) = (self.private.clone(), self.copy_of(row));
+            let lock_copy = move |tree: &Tree, _: &Path| {
+                copy.map(|name| lock(&path_of(&private.open(tree)?).join(name))).transpose()
+            };
+            let lock = self.tree.try_on(path, lock_copy).await?;
+            change(row).await?;
+            lock
+        } else if let Some(stamp) = self.stamps.get(&row) {
+            let lock =
+                self.tree.try_on(path, |tree, path| lock(&path_of(&tree.get(path)?))).await?;
+            if patiently(self.tree, path, self.is_stopped, read_stamp).await? != *stamp {
+                return Err(Errno::CANCELED.into());
+            }
+            Some(lock)
+        } else {
+            None
+        };
+        for row in beside {
+            change(*row).await?;
+        }
+        Ok(())
     }
 
-    /// Moves the copy of `unit` to the path of its first `row`.
-    async fn place(&self, row: usize, unit: usize) -> io::Result<()> {
+    /// The name of the copy that is to go to the path of `row`, if there is one.
+    fn copy_of(&self, row: usize) -> Option<String> {
+        let unit = self.plan.units.binary_search_by_key(&row, |unit| unit.start).ok();
+        unit.filter(|_| self.plan.rows[row].theirs.is_some()).map(|unit| unit.to_string())
+    }
+
+    async fn place(&self, row: usize) -> io::Result<()> {
         let (path, stamp) = (&self.plan.rows[row].path, self.stamps.get(&row));
-        let (mut copy, mut flags) = (unit.to_string(), RenameFlags::NOREPLACE);
+        let (mut copy, mut flags) =
+            (self.copy_of(row).ok_or(Errno::NOENT)?, RenameFlags::NOREPLACE);
         if let Some(stamp) = stamp {
             let (private, old, new) = (self.private.clone(), copy, stamp.name(row));
             (copy, flags) = (new.clone(), RenameFlags::EXCHANGE);
@@ -155,7 +192,7 @@ impl Steps<'_> {
             let (parent, name) = tree.parent_of(path)?;
             Ok(renameat_with(private.open(tree)?, &copy, parent, name, flags)?)
         };
-        patiently(self.tree, path, place).await?;
+        patiently(self.tree, path, self.is_stopped, place).await?;
         let shape = self.plan.rows[row].theirs.as_ref().map(|it| &it.shape);
         // It had to be open to be moved.
         match shape.filter(|it| it.is_closed()).map(|it| it.mode) {
@@ -172,7 +209,7 @@ impl Steps<'_> {
             let (parent, name) = tree.parent_of(path)?;
             Ok(renameat_with(parent, name, private.open(tree)?, &new, RenameFlags::NOREPLACE)?)
         };
-        patiently(self.tree, &self.plan.rows[row].path, remove).await
+        patiently(self.tree, &self.plan.rows[row].path, self.is_stopped, remove).await
     }
 
     /// Does `work` on the directory of `row`, if it is still the one that the plan saw.
@@ -207,9 +244,10 @@ async fn note<F: Future<Output = io::Result<()>>>(
 async fn patiently<T: Send + 'static>(
     tree: &Tree,
     path: &Path,
+    is_stopped: &Cell<bool>,
     work: impl Fn(&Tree, &Path) -> io::Result<T> + Clone + Send + 'static,
 ) -> io::Result<T> {
-    for _ in 0..RESTS_MAX {
+    for _ in (0..RESTS_MAX).take_while(|rests| *rests == 0 || !is_stopped.get()) {
         match tree.try_on(path, work.clone()).await {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 tokio::time::sleep(REST).await
@@ -225,6 +263,29 @@ async fn patiently<T: Send + 'static>(
     let why =
         "a mount that has stalled may have unsaved writes to it. `tarn status` names that mount";
     Err(io::Error::new(io::ErrorKind::ResourceBusy, why))
+}
+
+fn read_stamp(tree: &Tree, path: &Path) -> io::Result<Stamp> {
+    let mut value = [0; 8];
+    let Some(file) = tree.find(path)? else { return Ok(Stamp(0)) };
+    match rustix::fs::getxattr(path_of(&file), Stamp::XATTR, &mut value) {
+        Err(Errno::OPNOTSUPP) => {
+            let why =
+                "its daemon is too old to replace a file safely. Run `tarn upgrade` on that mount";
+            Err(io::Error::new(io::ErrorKind::Unsupported, why))
+        }
+        Err(Errno::STALE | Errno::NOENT) => Ok(Stamp(0)),
+        outcome => Ok(outcome.map(|_| Stamp(u64::from_le_bytes(value)))?),
+    }
+}
+
+/// Locks all of a file, until what this gives is closed.
+fn lock(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).open(path)?;
+    match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+        Err(Errno::AGAIN | Errno::ACCESS) => Err(Errno::CANCELED.into()),
+        locked => Ok(locked.map(|()| file)?),
+    }
 }
 
 fn remove(tree: &Tree, path: &Path, _: &File) -> io::Result<()> {
