@@ -60,6 +60,11 @@ impl Lineage {
         later.iter().filter(|it| !is_snapshot(it)).collect()
     }
 
+    /// The epoch in which `ancestor` was forked on the way to it, if that is one.
+    pub(crate) fn parting_from(&self, ancestor: &Ancestor) -> Option<Epoch> {
+        Some(self.members[self.position_of(ancestor)?].last_epoch)
+    }
+
     /// A copy of a prefix has its original's id, and has gone its own way since.
     fn position_of(&self, member: &Ancestor) -> Option<usize> {
         self.members.iter().position(|it| (it.id, &it.url) == (member.id, &member.url))

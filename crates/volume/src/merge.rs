@@ -120,7 +120,9 @@ struct Job<'a> {
 impl<'a> Merge<'a> {
     /// It first removes what the caller's killed merges have left.
     async fn prepare(&'a self, tree: &'a Tree) -> Result<Job<'a>, VolumeError> {
-        let (source, record) = Source::open(self.source, self.target).await?;
+        let (source, mut record) = Source::open(self.source, self.target).await?;
+        let changed = source.changed().await?;
+        record.heed_changes(&changed);
         if !self.is_dry_run {
             for kept in scratch::clear_abandoned(tree.root(), SCRATCH_PREFIX) {
                 let path = self.directory.join(kept.scratch.name);
@@ -132,7 +134,7 @@ impl<'a> Merge<'a> {
         }
         let Self { subtree, exclusions, .. } = *self;
         let survey = Survey { source: &source, record: record.bases(), subtree, exclusions, tree };
-        let plan = Plan::make(survey.rows().await?, self.winner);
+        let plan = Plan::make(survey.rows(&changed).await?, self.winner);
         Ok(Job { merge: self, tree, source, record, plan })
     }
 }

@@ -19,6 +19,8 @@ pub struct Forked {
 impl Forked {
     /// Runs `work` in a child that has none of this process's descriptors but the standard three.
     /// What it writes to its argument is its output, and so is the message of a panic.
+    ///
+    /// No other thread may be starting or ending, since the child would inherit a lock that its own threads need.
     pub fn start(work: impl FnOnce(&mut File)) -> Self {
         let (reader, writer) = io::pipe().unwrap();
         // SAFETY: the C library keeps its allocator usable after a fork, and the child never

@@ -100,6 +100,8 @@ struct Siege<'a> {
 
 impl Siege<'_> {
     fn run(&self, attack: Attack, scale: Scale, note: impl Fn(&str)) -> Saved {
+        let directories = self.mounts.map(|mount| mount.join(SHARED));
+        let mut attacker = Attacker::start(attack, scale, directories);
         let saved = thread::scope(|scope| {
             let _end = EndOnDrop(self);
             let bystanders = [0, 1].map(|index| {
@@ -113,8 +115,6 @@ impl Siege<'_> {
             scope.spawn(|| self.every(LONG_PAUSE, || self.check_seals()));
             scope.spawn(|| self.watch_for_hangs());
 
-            let directories = self.mounts.map(|mount| mount.join(SHARED));
-            let mut attacker = Attacker::start(attack, scale, directories);
             let (attacking, attack_ended) = mpsc::channel::<()>();
             let collector = scope.spawn(move || {
                 while attack_ended.recv_timeout(LONG_PAUSE) == Err(RecvTimeoutError::Timeout) {

@@ -10,7 +10,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use futures::future::{try_join, try_join_all};
-use tarn_format::{ForkId, Head, MergeKey, MergeRecord, Position};
+use tarn_format::{Epoch, ForkId, Head, MergeKey, MergeRecord, Position};
 use tarn_store::{Store, Version};
 
 use crate::VolumeError;
@@ -26,6 +26,8 @@ pub(super) struct Pair {
     pub(super) stores: [Store; 2],
     /// What the two have in common.
     pub(super) common: Common,
+    /// If the target descends from the source, the source's epoch when they parted.
+    pub(super) parted_in: Option<Epoch>,
     /// The forks on the way from one to the other.
     way: Vec<(Store, Head)>,
     /// Which of those keep the record of this direction and of the other.
@@ -71,6 +73,7 @@ impl Pair {
         Ok(Self {
             stores: [source, target_store.clone()],
             common,
+            parted_in: target.parting_from(volume),
             way,
             // A record lies under its source, unless the target descends from that.
             keepers: [if up.is_empty() { last } else { 0 }, if down.is_empty() { 0 } else { last }],

@@ -36,6 +36,10 @@ pub(super) struct Record {
     received: Paths,
     /// Whether that had no numbers, and is yet to be stored with them.
     is_unnumbered: bool,
+    /// Whether the source is an ancestor that has been rolled back since the fork began, and since it was last merged.
+    is_start_doubted: bool,
+    /// The paths that have no record, and whose bases that has made unknown.
+    doubted: Vec<PathBuf>,
     /// See [`Pair::detours`].
     detours: BTreeMap<PathBuf, u64>,
 }
@@ -71,6 +75,9 @@ impl Record {
         // What has no number may be later than all that has.
         let number = last.unwrap_or(0) + 2;
         let is_unnumbered = received.positions.is_none() && !received.paths.is_empty();
+        let rolled_back_in = heads[0].rolled_back_in;
+        let is_start_doubted = pair.parted_in.is_some_and(|it| Some(it) < rolled_back_in)
+            && own.positions.is_none_or(|[source, _]| source.rolled_back_in != rolled_back_in);
         let positions = received.positions.map(|[source, target]| [target, source]);
         let [paths, received] = try_join(
             as_of(own, (&pair, &heads), number),
@@ -79,7 +86,25 @@ impl Record {
         .await?
         .into();
         let positions = heads.each_ref().map(position_of);
-        Ok(Self { pair, positions, number, paths, received, is_unnumbered, detours })
+        Ok(Self {
+            pair,
+            positions,
+            number,
+            paths,
+            received,
+            is_unnumbered,
+            is_start_doubted,
+            doubted: Vec::new(),
+            detours,
+        })
+    }
+
+    /// Takes note of the paths at which the source differs from the fork's start.
+    pub(super) fn heed_changes(&mut self, changed: &[PathBuf]) {
+        if self.is_start_doubted {
+            self.doubted = changed.to_vec();
+            doubt_unrecorded(&mut self.paths, &self.doubted);
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -182,6 +207,10 @@ impl Record {
     ) -> Result<(), VolumeError> {
         try_join_all(self.pair.marks().map(|location| self.update(location, false, &mark))).await?;
         let [location, _] = self.pair.records();
+        let change = |paths: &mut Paths| {
+            doubt_unrecorded(paths, &self.doubted);
+            change(paths);
+        };
         self.update(location, false, change).await
     }
 
@@ -242,6 +271,14 @@ async fn as_of(
     }
     paths.values_mut().for_each(doubt);
     Ok(paths)
+}
+
+fn doubt_unrecorded(paths: &mut Paths, doubted: &[PathBuf]) {
+    for path in doubted {
+        if !paths.contains_key(path) {
+            doubt(paths.entry(path.clone()).or_default());
+        }
+    }
 }
 
 /// Makes its base unknown.

@@ -119,14 +119,14 @@ pub(super) struct Survey<'a> {
 
 impl Survey<'_> {
     /// The rows that matter, in order.
-    pub(super) async fn rows(&self) -> Result<Vec<Row>, VolumeError> {
-        self.look_at(self.read_levels().await?).await
+    pub(super) async fn rows(&self, changed: &[PathBuf]) -> Result<Vec<Row>, VolumeError> {
+        self.look_at(self.read_levels(changed).await?).await
     }
 
     /// The stored sides of the paths that have changed since the start or are on record, and of those above them.
-    async fn read_levels(&self) -> Result<Levels, VolumeError> {
+    async fn read_levels(&self, changed: &[PathBuf]) -> Result<Levels, VolumeError> {
         let Self { source, record, subtree, exclusions, .. } = self;
-        let (mut paths, changed) = (BTreeSet::from([PathBuf::new()]), source.changed().await?);
+        let mut paths = BTreeSet::from([PathBuf::new()]);
         for path in
             changed.iter().chain(record.keys()).filter_map(|it| it.strip_prefix(subtree).ok())
         {
