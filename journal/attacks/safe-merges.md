@@ -1,6 +1,6 @@
 # An attack on safe merges
 
-An independent tester attacked 6663f7d6, and the refusal of a snapshot's own URL in 7fa7585c, on real mounts of a release build of 03cd6ca5.
+An independent tester attacked the new merge, and the refusal of a snapshot's own URL in 7fa7585c, on real mounts of a release build of 03cd6ca5.
 The conditional rename held for single files, as did the base between a parent and its child. Databases and older states did not.
 
 ## Finds
@@ -12,7 +12,7 @@ Each holds with `CONTROL=1`, and each was also run on e47d27c6. All showed in at
 | `merge-puts-a-forks-log-beside-a-database-that-has-changed` | lost-data | A program commits and closes during the merge, and the fork's `-wal` is put beside its database. Status 0, malformed. | No |
 | `database-that-is-opened-amid-a-merge-is-half-of-each-side` | lost-data | The database is replaced long before its `-wal`, and a mere reader in between corrupts it. Status 8. `--theirs` replaces it again. | Yes: e47d27c6 held in 4 of 4 |
 | `merge-of-a-snapshot-from-before-the-fork-undoes-later-work` | lost-data | `PARENT@old` into a younger fork deletes files and brings back a secret. Status 0. The random families found it too. | No |
-| `update-from-a-parent-that-was-rolled-back-undoes-the-forks-start` | lost-data | The same, after a rollback of the parent. It breaks the issue's rule 1. The manual promises a conflict only at merged paths. | No |
+| `update-from-a-parent-that-was-rolled-back-undoes-the-forks-start` | lost-data | The same, after a rollback of the parent. The manual promises a conflict only at merged paths. | No |
 | `merge-after-a-killed-one-brings-back-what-the-target-has-removed` | lost-data | A removal looks like a path that the killed merge never reached. | No |
 | `merge-corrupts-a-database-whose-name-ends-in-journal` | lost-data | A database named `travel-journal` is not bound to its log. | No |
 | `last-releases-merge-of-siblings-lets-a-secret-come-back` | lost-data | 0.2.0's merges left no marks, so the base is false. It needs `LAST_TARN`. | No |
@@ -35,11 +35,11 @@ Each holds with `CONTROL=1`, and each was also run on e47d27c6. All showed in at
 
 ## The changed tests
 
-They were read, and not run. None is weaker than the issue allows.
+They were read, and not run. None is weaker than the rules allow.
 
-- **6663f7d6.** The imported cases' changes are in their docstrings. `interruptions.rs` and the workspace's verdict are stricter: exact bytes, and no `.tarn-saved-*`.
-  `relatives.rs` now expects conflicts in four tests. Three follow from rule 1. The fourth, `C two` for a fork of a fork, pins a false conflict that used to merge rightly. The issue allows that, but it is a cost.
-  An older snapshot gives conflicts, which `--theirs` overrides, where the issue says "refused". No test has a snapshot from before its target's start, or a database whose `-wal` alone is merged beside a racing commit.
+- **the new merge.** The imported cases' changes are in their docstrings. `interruptions.rs` and the workspace's verdict are stricter: exact bytes, and no `.tarn-saved-*`.
+  `relatives.rs` now expects conflicts in four tests. Three follow from the rule of one base. The fourth, `C two` for a fork of a fork, pins a false conflict that used to merge rightly. The rules allow that, but it is a cost.
+  An older snapshot gives conflicts, which `--theirs` overrides, where the plan was to refuse it. No test has a snapshot from before its target's start, or a database whose `-wal` alone is merged beside a racing commit.
 - **0471d4cb** is stricter: a thread's exception breaks its case, `pause` no longer gives up, and `await_stack` fails if the call has ended. `restart-fails-an-exclusive-create-that-it-has-made` now awaits each heir before it goes on, which changes its pace and no check.
   `Rig.waiting` uses a future, whose exception the new hook does not see unless the case asks for the result.
 - **7a722a99** is as strict as before 0471d4cb, when those errors were only printed. But `may_fail` hides every `OSError`, even one that comes at once, so a scene that was never set passes in silence. It should name the errors that it expects.
