@@ -114,7 +114,9 @@ fn check_stops(case: &Case, verdict: &mut Verdict) {
                 && stop.in_force < it.start
                 && it.end < stop.in_force + Fault::STOP_TRIAL
         };
-        let calls = case.history.operations.iter().filter(is_within);
+        // A directory of a nest may be moved to where it is, which the kernel answers by itself.
+        let is_sent = |it: &&Operation| !matches!(it.action, Action::Nest { .. });
+        let calls = case.history.operations.iter().filter(is_within).filter(is_sent);
         for call in calls.filter(|it| it.action.is_change() || it.action.is_fsync()) {
             verdict.check(&[Promise::Fenced], !call.succeeded(), || {
                 format!("a mount that had stopped made a change, or synced\n{call}")
