@@ -22,6 +22,9 @@ A reader that could not write saw half a commit, with no fault. A query hung on 
 
 The cost is [the gains below](#speed), and that tools which choose WAL mode by themselves still fail on a second mount. This is a refusal, and no fix.
 
+The transfers between accounts are kept as a test, with mounts that take turns. CI then found balances that disagreed in a fork. With `synchronous = off`, three of four runs of up to 25 forks showed that, and with `normal` or `full` none of 100 forks did.
+A fork has what was durable, as a disk has after a loss of power, and SQLite promises nothing then without its syncs. So that test now has no such connection while it forks.
+
 ## The problem
 
 Tools choose WAL mode by themselves. A mount with any connection, even an idle one, used to shut all others out, so Nx failed a build after 62 s, Codex CLI did not start, and Deno took 30 s.

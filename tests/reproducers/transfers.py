@@ -31,7 +31,7 @@ class Bank:
         self.rig, self.seed, self.dice, self.may_lose_mounts = rig, seed, random.Random(seed), may_lose_mounts
         self.file, self.confirmed, self.numbers = f"bank-{seed}", {}, itertools.count()
         self.connections, self.at_work, self.is_over = {}, set(MOUNTS), False
-        self.faults_ended, self.has_restarted = {}, False
+        self.faults_ended, self.has_restarted, self.is_fork_due = {}, False, False
         self.commits, self.progress = dict.fromkeys(MOUNTS, 0), threading.Condition()
 
     def path(self, mount):
@@ -80,7 +80,7 @@ class Bank:
         """A program in a run defers its syncs, since its gate confirms nothing before that is durable."""
         is_in_run = place == 1 and mount != "a"
         prefix = [self.rig.binary, "run", "--defer-fsync", self.rig.home / mount, "--"] if is_in_run else []
-        syncs = "full" if self.may_lose_mounts else dice.choice(["off", "normal", "full"])
+        syncs = "full" if self.may_lose_mounts else dice.choice(["normal" if self.is_fork_due else "off", "normal", "full"])
         settings = (f"pragma synchronous = {syncs}", f"pragma wal_autocheckpoint = {dice.choice([20, 100, 1000])}",
                     f"pragma cache_size = {dice.choice([2, 2000])}", f"pragma mmap_size = {dice.choice([0, 0, 1 << 30])}")
         began, client = time.monotonic(), next(self.numbers)
@@ -207,6 +207,10 @@ class Bank:
             mount = self.dice.choice({"kill_mount": MOUNTS[:2], "restart": MOUNTS[2:]}.get(fault, MOUNTS))
             if not self.is_over:
                 print(f"{time.time():.2f} seed {self.seed}: {fault} {mount}, after {self.commits}", flush=True)
+                # To SQLite a fork is a loss of power, which a database need not survive while any connection skips its syncs.
+                self.is_fork_due = fault == "fork"
+                if self.is_fork_due:
+                    self.await_commits(MOUNTS, 1)
                 self.at_work = {mount}
                 self.await_commits([mount], 12)
                 getattr(self, fault)(mount)
