@@ -2,6 +2,7 @@
 
 It is kept from what needs level 3. `scripts/test-releases.sh` runs this with that release as LAST_TARN.
 """
+import contextlib
 import fcntl
 import itertools
 import json
@@ -9,6 +10,7 @@ import mmap
 import os
 import subprocess
 import threading
+import time
 
 from connections import Connection, FailedError
 from secrecy import key_file
@@ -233,9 +235,40 @@ def keep_out(releases):
     releases.rig.expect(json.loads(releases.tarn(releases.this, "level", url, "--json", *key).stdout)["level"] == 3, "it is not at level 3")
 
 
+def keep_key(releases):
+    """The last release's agent knows of no key, and must not mount in the clear for a caller who has given one."""
+    rig, socket = releases.rig, releases.rig.home / "agent/socket"
+    releases.create(releases.this, "clear")
+    (point := rig.home / "by-the-agent").mkdir()
+    subprocess.Popen([releases.last, "agent", "--socket", socket, "--cache-dir", rig.home / "agents-cache", "--log-file", f"{point}.log"], env=rig.env)
+    while releases.tarn(releases.this, "agent", "list", "--socket", socket, check=False).returncode:
+        time.sleep(0.05)
+    done = rig.tarn("mount", rig.url, point, "--key-file", key_file(rig, "own", 1), env={"TARN_AGENT": str(socket)})
+    rig.expect(done.returncode and not os.path.ismount(point), f"the last release's agent has ignored a key: {done}")
+    rig.tarn("mount", rig.url, point, env={"TARN_AGENT": str(socket)}, check=True)
+
+
+def keep_stop(releases):
+    """A mount that has stopped for lost writes does not go back to the last release, which would let it write."""
+    rig = releases.rig
+    releases.create(releases.this, "stopped")
+    point = releases.mount(releases.this, "--restart")
+    (point / "file").write_text("saved")
+    file = os.open(point / "file", os.O_WRONLY | os.O_TRUNC)
+    os.write(file, b"lost")
+    rig.restart(point.name)
+    with contextlib.suppress(OSError):
+        os.close(file)
+    releases.expect_refusal("has stopped for lost writes", releases.last, "upgrade", point)
+    for command in "upgrade", "rejoin":
+        releases.tarn(releases.this, command, point)
+    releases.tarn(releases.last, "upgrade", point)
+
+
 def run(rig):
     releases = Releases(rig)
     rig.start(latency="2")
+    keep_key(releases), keep_stop(releases)
     take_over(releases)
     share(releases, releases.last, releases.this, "under-the-last")
     share(releases, releases.this, releases.last, "under-this")

@@ -40,6 +40,9 @@ pub struct MountRequest {
     pub directory: PathBuf,
     /// The daemon's environment, with its keys. It gets none of the agent's.
     pub variables: BTreeMap<String, String>,
+    /// Whether a key of client-side encryption is among those. An agent of release 0.2.0 would ignore that, and refuses this.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_key: bool,
     /// What any caller may choose.
     pub options: Options,
     /// What only root may.

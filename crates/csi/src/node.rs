@@ -89,6 +89,7 @@ fn publish(agent: &Agent, calls: &Calls, asked: NodePublishVolumeRequest) -> Res
         url: url.clone(),
         directory: directory.into(),
         variables: variables.clone(),
+        has_key: variables.contains_key(tarn_cloud::KEY_VARIABLE),
         options,
         ..MountRequest::default()
     };

@@ -91,9 +91,16 @@ impl Succession {
             return Err(Failure::new("the new program is in the mount that it is to serve"));
         }
         let mut bequest = self.bequest()?;
-        trial::run(bequest.command(program.as_fd()), &self.mount, &bequest.particulars).await?;
+        let keeps_stops =
+            trial::run(bequest.command(program.as_fd()), &self.mount, &bequest.particulars).await?;
         bequest.add(Bequest::NEW_PROGRAM, &program)?;
         let _drained = self.testator.drain().await?;
+        if self.testator.is_stopped() && !keeps_stops {
+            return Err(Failure::new(
+                "the mount has stopped for lost writes, and that release would let it go on",
+            )
+            .hint("End its programs, and run `tarn rejoin` first."));
+        }
         self.testator.leave(bequest)?;
         tracing::info!("handing over to a new daemon");
         if self.is_in_foreground {

@@ -43,6 +43,11 @@ impl Testator {
         self.dispatcher.drain().await
     }
 
+    /// Whether the mount has outlived lost writes, which its heir must go on heeding.
+    pub fn is_stopped(&self) -> bool {
+        self.dispatcher.adapter.cache.filesystem.rejoining.is_stopped()
+    }
+
     /// Has an heir started with `bequest`, the connection and the estate, however this daemon ends. The estate must be kept.
     pub fn leave(&self, mut bequest: Bequest) -> io::Result<()> {
         bequest.add(Bequest::DEVICE, self.dispatcher.channel.device())?;

@@ -186,6 +186,7 @@ fn request(args: &Args) -> Result<MountRequest, Failure> {
     Ok(MountRequest {
         url: args.url.to_string(),
         directory: mount_point::for_agent(&args.dir)?,
+        has_key: variables.contains_key(KEY_VARIABLE),
         variables,
         options: tarn_api::Options {
             read_only,

@@ -21,14 +21,17 @@ use crate::volume::Volume;
 const VARIABLE: &str = "TARN_TRIAL";
 /// What a program that has passed prints, followed by its [`ESTATE_FORMAT`].
 const PASSED: &str = "inherits";
+/// What it prints next, unless it is of release 0.2.0, which does not know that a mount can stop.
+const KEEPS_STOPS: &str = "keeps stops";
 const PATIENCE: Duration = Duration::from_secs(25);
 
 /// Runs `command`, which is the new program with the daemon's arguments. Its input is the `particulars` that an heir would get.
+/// Returns whether it [keeps stops](KEEPS_STOPS).
 pub(super) async fn run(
     mut command: Command,
     mount: &MountEntry,
     particulars: &[u8],
-) -> Result<(), Failure> {
+) -> Result<bool, Failure> {
     let input =
         File::from(memfd_create("particulars", MemfdFlags::CLOEXEC).map_err(io::Error::from)?);
     input.write_all_at(particulars, 0)?;
@@ -38,11 +41,9 @@ pub(super) async fn run(
     let output =
         timeout(PATIENCE, tokio::process::Command::from(command).kill_on_drop(true).output());
     let output = output.await.map_err(io::Error::from).flatten().map_err(|it| fails(it.into()))?;
-    if String::from_utf8_lossy(&output.stdout)
-        .lines()
-        .any(|it| it == format!("{PASSED} {ESTATE_FORMAT}"))
-    {
-        return Ok(());
+    let says = |line: &str| String::from_utf8_lossy(&output.stdout).lines().any(|it| it == line);
+    if says(&format!("{PASSED} {ESTATE_FORMAT}")) {
+        return Ok(says(KEEPS_STOPS));
     }
     Err(fails(match String::from_utf8_lossy(&output.stderr).trim() {
         "" if output.status.success() => Failure::new("it cannot carry on from this release"),
@@ -72,6 +73,6 @@ pub(crate) fn undergo_if_asked() -> Option<Result<(), Failure>> {
         if !volume.head().await?.is_all_checkpointed() {
             volume.store.check_log().await?;
         }
-        Ok(writeln!(io::stdout(), "{PASSED} {ESTATE_FORMAT}")?)
+        Ok(writeln!(io::stdout(), "{PASSED} {ESTATE_FORMAT}\n{KEEPS_STOPS}")?)
     }))
 }
