@@ -21,11 +21,12 @@ An independent hunt showed four scripts that exit with 0 after one kill and dest
 ## Decisions within it
 
 - **The flag is in the record of the mount's standing**, and is put there before the entries of the unsaved writes are removed. So a second kill keeps it. An heir of 0.2.0 ignores it.
-- **A lapse asks what is staged, under the lock that transactions hold.** A write that is staged just after that fails. A commit that the mount made by itself, as of a log, used to count as heard by nobody. It now counts as its writes do.
+- **A lapse asks what is staged, under the lock that transactions hold.** A write that is staged just after that fails. A lost commit counts as its writes do, whoever has called for it. The first build went by the caller, and [missed a run's commit of an outsider's writes](bugs/lapse-takes-a-runs-commit-of-outsiders-writes-with-no-stop.md).
 - **Only runs have seen a write** if a member made it, and no other program had the file open or looked at it before its commit. A `stat` counts, since a script can wait for a size. The estate has an entry for such files alone, so any doubt needs the operator.
 - **A release that fails for good stops the mount too**, unless its program has heard, or a conflict has done it. Otherwise deleting the dating would have left those writes with no guard.
 - **A conflict, or a page that a quota refuses, stops nothing.** Any user could cause those, and after a conflict the file has another mount's newer bytes. So older programs are no longer refused after them, which the changelog withdraws.
-- **Write-backs pass.** They name no caller, and to refuse them would lose stores from before the kill.
+- **Write-backs pass.** They name no caller, and to refuse them would lose stores from before the kill. So [a new mapping gets no pages](bugs/stopped-mount-saves-stores-to-a-new-mapping.md), and an old one is a hole that is left.
+- **A database's shared memory stops nothing.** At first it did, and [an idle connection made every lapse need an operator](bugs/idle-wal-connection-makes-a-lapse-need-an-operator.md).
 - **Outsiders are refused while failed runs are being killed**, though they have seen nothing. Membership is the one thing that tells them apart, and the stop should not rest on it twice.
 - **A failed run's locks are given up for the mount.** Runs used to fail only with a lapse, which ends all locks. In the first build a killed member's unlock was refused like its other changes, and the mount lapsed over it. The checker's `replaced-runs` found that.
 - **A refused `write` counts as failed**, so that the close after it does not commit half a rewrite.
@@ -52,4 +53,4 @@ A run used to outlive a kill whose loss it had heard of and mended. It now ends 
 | About thirty cases that go on to use the mount after a loss | They run `tarn rejoin` first. No assertion changed. |
 | Those of `lost_extensions.check`, `programs-see-what-their-age-allows-after-losses`, `restart-shows-a-mapping-*`, `restart-shows-a-sharer-*`, `other-mounts-append-shows-*`, `other-mounts-repair-*`, and four tests in `rejoin.rs` and one in `kills.rs` | They demanded that a later program, or any after a `sync FILE`, reads the saved bytes. They now demand a refusal until the rejoin, and those bytes after it. |
 | `child-ends-a-run-before-its-writer-can-hear`, `upgrade-ends-a-run-that-has-heard-of-its-loss`, `old-loss-has-a-runs-exit-empty-a-file`, `guest-empties-a-file-after-its-run-has-ended` | A kill now ends their run. They lose stores to a full quota instead, which stops nothing. The last two still fail without their own fixes. |
-| The checker | Its operator runs `tarn rejoin` half a second after an heir has asked for it. Its judge excuses that mount's errors until then and no loss, and demands that no change or sync succeeds, and that every run ends with 125. |
+| The checker | Its operator runs `tarn rejoin` half a second after an heir has asked for it. Its judge excuses that mount's errors until then and no loss, and demands that no change or sync succeeds, other than a directory's move within a nest, which may move nothing, and that every run ends with 125. |

@@ -89,6 +89,8 @@ pub enum Section {
     Suspects = 71,
     /// A file whose staged writes only runs' members have made or seen, by its inode.
     MembersWrites = 91,
+    /// An open file whose losses stop nothing, by its inode.
+    Scratch = 92,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -46,7 +46,9 @@ impl Context {
 
     /// Stops the mount, since a kill or a lapse has taken stores to `ino`. Whoever has it open may have made or seen them.
     pub(crate) fn stop_for_stores(&self, ino: Ino) {
-        self.mount.stop_for(ino, self.open.openers(|openers| openers.has_outsider(ino)));
+        if !self.open.file(ino).is_some_and(|file| file.is_scratch()) {
+            self.mount.stop_for(ino, self.open.openers(|openers| openers.has_outsider(ino)));
+        }
     }
 
     /// Enters what lapses have taken in the record of losses. A program that renames a file, and only then opens

@@ -168,6 +168,22 @@ impl Handles {
         }
     }
 
+    /// Notes that the file of `handle` is only its programs' shared memory, which the next to come sets up afresh.
+    pub fn note_scratch(&self, handle: Handle) {
+        if let Ok(open) = self.context.open.handle(handle) {
+            open.file.note_scratch();
+        }
+    }
+
+    /// Fails if pages would let a stopped mount take the first stores through `handle`, which no later step could refuse unharmed.
+    pub fn admit_fault(&self, handle: Handle) -> Result<()> {
+        let is_first =
+            |open: Arc<OpenHandle>| open.mappable_after.get().is_some() && !open.may_have_stored();
+        let is_refused =
+            self.context.mount.is_stopped() && self.context.open.handle(handle).is_ok_and(is_first);
+        require(!is_refused, Cause::LostWrites)
+    }
+
     /// Notes that the kernel is filling pages of `ino`, to which the handles that are open may then store.
     pub fn note_page_fill(&self, ino: Ino) {
         if let Some(file) = self.context.open.file(ino) {
@@ -472,7 +488,7 @@ impl Handles {
         if is_unsaved && !self.commits.has_other_owner(&open) {
             // Nobody has given these writes up, and no lapse has counted them.
             let is_news = matches!(committed, Err(Io(cause)) if !matches!(cause, Cause::LostWrites | Cause::Lapsed));
-            if is_news && outlasts_outage {
+            if is_news && outlasts_outage && !open.file.is_scratch() {
                 self.context.mount.stop_for(open.file.ino, open.file.is_told());
             }
             self.commits.lose(&open.file);

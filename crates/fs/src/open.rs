@@ -63,6 +63,7 @@ pub(crate) struct OpenFile {
     /// Its entries for the handles that have staged anything in this round.
     unsaved: Mutex<BTreeMap<Handle, Entry>>,
     audience: Mutex<Audience>,
+    scratch: Mutex<Option<Entry>>,
     /// Whether this mount has appended to it, as to a log.
     pub(crate) is_log: AtomicBool,
     /// Whether an earlier daemon has written to it, and this one has yet to look for the mappers that may show the old bytes.
@@ -350,6 +351,7 @@ impl OpenFiles {
                 estate: self.estate.clone(),
                 unsaved: Mutex::default(),
                 audience: Mutex::default(),
+                scratch: Mutex::default(),
                 is_log: AtomicBool::new(false),
                 has_inherited_writes: AtomicBool::new(false),
             })

@@ -89,6 +89,9 @@ impl Locks {
         }
         Sqlite::note_lock(&file, request);
         let request = self.sqlite.confine_to_one_mount(file.ino, request);
+        if request.excludes_other_mounts {
+            self.filesystem.handles.note_scratch(handle);
+        }
         let may_be_joining = Lmdb::may_be_joining(request);
         if may_be_joining {
             Box::pin(self.lmdb.prepare_to_share(handle, file.ino, request)).await?;

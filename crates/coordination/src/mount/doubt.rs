@@ -115,7 +115,13 @@ impl Doubt {
 
 /// Whether a program in no run may act on `record`, which the running call has made, before it is durable.
 pub(super) fn is_told(record: &Record) -> bool {
-    !Party::current().is_member() && record.changes.keys().any(|key| subject_of(key).is_some())
+    let is_heard = match Party::current() {
+        Party::Member(_) => record.has_told_writes,
+        // A commit that no program has called for says no more than its writes did, until a close vouches for it.
+        Party::Mount => record.has_told_writes || record.commits.is_empty(),
+        Party::Outsider(_) => true,
+    };
+    is_heard && record.changes.keys().any(|key| subject_of(key).is_some())
 }
 
 /// The key of the name, or of the inode's attributes, that a change of `key` changes for programs.

@@ -13,6 +13,8 @@ pub(super) struct Record {
     pub(super) freed_bytes: u64,
     /// The files to which it commits writes, each with the version that lacks them.
     pub(super) commits: Vec<(Ino, u64)>,
+    /// Whether a program in no run has made or seen any of those writes.
+    pub(super) has_told_writes: bool,
 }
 
 impl Record {

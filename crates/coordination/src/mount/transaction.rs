@@ -243,7 +243,9 @@ impl Transaction<'_> {
     }
 
     /// Notes that this commits writes to `file`, which its present `version` lacks, in case [a lapse takes it](super::Mount::hand_over_losses).
-    pub fn note_commit(&mut self, file: Ino, version: u64) {
+    /// They are `told` if a program in no run has made or seen them.
+    pub fn note_commit(&mut self, file: Ino, version: u64, is_told: bool) {
+        self.effects.record.has_told_writes |= is_told;
         self.effects.record.commits.push((file, version));
     }
 

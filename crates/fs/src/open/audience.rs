@@ -8,7 +8,7 @@ use super::{OpenFile, OpenFiles};
 
 #[derive(Default)]
 pub(super) enum Audience {
-    /// Nothing is staged.
+    /// Nothing is staged, or the file is [scratch](OpenFile::is_scratch).
     #[default]
     Nobody,
     /// Only runs' members. An heir that finds no entry takes it to be anybody.
@@ -21,7 +21,20 @@ pub(super) enum Audience {
 impl OpenFile {
     /// Whether a program in no run has made or seen what is staged.
     pub(crate) fn is_told(&self) -> bool {
-        !matches!(*self.audience.lock(), Audience::Members { .. })
+        matches!(*self.audience.lock(), Audience::Anybody)
+    }
+
+    /// Whether it is only its programs' shared memory, which the next to come sets up afresh. Its losses stop nothing.
+    pub(crate) fn is_scratch(&self) -> bool {
+        self.scratch.lock().is_some()
+    }
+
+    pub(crate) fn note_scratch(&self) {
+        let mut scratch = self.scratch.lock();
+        if scratch.as_ref().is_none_or(|entry| !entry.is_kept() && self.estate.is_kept()) {
+            *scratch = Some(self.estate.hold(Section::Scratch, self.ino.0, || ()));
+            *self.audience.lock() = Audience::Nobody;
+        }
     }
 
     /// Notes that a program in no run may be shown whatever is staged.
@@ -34,8 +47,11 @@ impl OpenFile {
 }
 
 impl OpenFiles {
-    /// Call it once the running call has staged anything in `file`, and before it returns.
+    /// Call it once the running call has staged anything in `file`, and before that is recorded for an heir.
     pub(crate) fn note_writer(&self, file: &OpenFile) {
+        if file.is_scratch() {
+            return;
+        }
         let mut audience = file.audience.lock();
         if !Party::current().is_member() {
             *audience = Audience::Anybody;

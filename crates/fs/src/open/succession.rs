@@ -130,8 +130,9 @@ impl OpenFiles {
                 turn: _,
                 round: _,
                 written_back: _,
-                // Without it, their loss needs an operator.
+                // Without them, a loss needs an operator.
                 audience: _,
+                scratch: _,
                 // A rewrite is given time to end first, and the token that others wait for ends with its daemon.
                 rewriter: _,
                 // The quota sees to these.
@@ -148,6 +149,7 @@ impl OpenFiles {
                 // Without it, an fsync may wait for a mount that has stalled.
                 is_log: _,
             } = &*file;
+            file.is_scratch().then(|| file.note_scratch());
             let handles = self.handles_of(*ino);
             handles.iter().for_each(|open| open.record());
             let staged = staged.lock();
@@ -220,11 +222,19 @@ impl OpenFiles {
                 None => self.estate.remove(Section::LostPages, id),
             }
         }
+        let scratch = self.estate.take::<()>(Section::Scratch)?;
+        for id @ &Id(ino, _) in scratch.keys() {
+            match self.file(Ino(ino)) {
+                Some(file) => *file.scratch.lock() = Some(self.estate.adopt(Section::Scratch, *id)),
+                None => self.estate.remove(Section::Scratch, *id),
+            }
+        }
         let of_members = self.estate.take::<()>(Section::MembersWrites)?;
         for Id(ino, handle) in unsaved.keys() {
             // Writes that a lapse had lost already have had their stop.
             let life = self.file(Ino(*ino)).map_or(mount.life(), |file| file.life());
             if life == mount.life()
+                && !scratch.contains_key(&Id::from(*ino))
                 && !(mount.check_lease().is_err() && mount.is_stopped_for(Ino(*ino)))
             {
                 mount.stop_for(Ino(*ino), !of_members.contains_key(&Id::from(*ino)));

@@ -174,6 +174,7 @@ impl Reads {
 
     async fn fill_pages(&self, handle: Handle, ino: Ino, read: Read) -> Result<Bytes> {
         let Read { offset, length, .. } = read;
+        self.filesystem.handles.admit_fault(handle)?;
         self.room.admit(ino, read.bytes()).await;
         self.nodes.note_pages_made(ino);
         self.filesystem.handles.note_page_fill(ino);

@@ -107,6 +107,7 @@ impl Lmdb {
         let file = self.cache.files.get(handle)?;
         file.is_lmdb_lock_file.store(true, Ordering::Relaxed);
         self.cache.files.record(handle, &file);
+        filesystem.handles.note_scratch(handle);
         Ok(())
     }
 }
