@@ -232,7 +232,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [The figures of 53cccdcd](figures-of-53cccdcd.md): every run behind that page's main job, and what got worse.
 - [Where the main job's time goes](where-the-time-goes.md), phase by phase, beside its limit.
 - [CI's schedule](ci-schedule.md), and the failures that were traced.
-- Attacks on recent changes, by testers who did not write them: [marks and losses](attacks/marks-and-losses.md), [mappings](attacks/mappings.md), [direct reads and the daemon's own descriptors](attacks/pins-and-kept-files.md), [true names, inspected callers and signals](attacks/names-callers-and-signals.md),
+- Attacks on recent changes, by testers who did not write them: [marks and losses](attacks/marks-and-losses.md), [the stop](attacks/the-stop.md), [mappings](attacks/mappings.md), [direct reads and the daemon's own descriptors](attacks/pins-and-kept-files.md), [true names, inspected callers and signals](attacks/names-callers-and-signals.md),
   [cached mounts and runs](attacks/cached-mounts-and-runs.md), [the membership and fate of runs](attacks/membership-and-fate-of-runs.md), [level 2 and read-only keys](attacks/level-and-readers.md), [purges, probes and restored prefixes](attacks/purges-and-probes.md), [rejoining, expulsions, quiet volumes and merges](attacks/rejoins-and-merges.md),
   [repacking, large files, encryption and new keys](crossing-large-files-and-keys.md), [WAL mode, encryption, forks that mount and previews](attacks/wal-keys-forks-and-previews.md), and [the last fixes](attacks/last-fixes.md).
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.

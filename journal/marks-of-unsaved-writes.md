@@ -54,6 +54,6 @@ That first write waits out an outage, which was the reason for which the registe
 
 - A file that was made for writing and never written, such as a lock file, counts as having lost writes if its mount dies before its first close or `fsync`.
 - A mount with no keeper can die before the mark of its first write to an existing file is stored, which takes about a second. A rename then publishes that file's last commit.
-- No call waited for a stalled mount's appends to a file that has bytes. [They are now marked](other-mounts-view-of-lost-writes.md).
+- No call waits for a stalled mount's appends to a file that has bytes.
 - A mount cannot tell whether a program has stored through a mapping. So one that dies with a writable descriptor's pages leaves a loss, even if it had only read them.
 - A descriptor on another mount is not told of a loss that an `fsync` has reported already. That would take a count in the key, which would have to stay for ever.

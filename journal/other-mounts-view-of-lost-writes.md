@@ -1,20 +1,22 @@
 # What do other mounts see of lost writes?
 
 [The stop](stopping-after-lost-writes.md) protects only the mount that has outlived them. An independent hunt listed four ways in which another mount goes on without them.
-One build had a switch for each remedy. **Only the mark for appends was kept.** The times are rough: medians of 15, in one run on four busy cores, with a store of 30 ms.
+One build had a switch for each remedy. **None was kept, so all four are open.** The times are rough: medians of 15, in one run on four busy cores, with a store of 30 ms.
 
 | Build | A lone mount rewrites a file | It commits to SQLite | It appends and closes | Two mounts each append and sync | Rotating a dead mount's synced log |
 | --- | ---: | ---: | ---: | ---: | --- |
 | As it was | 34 ms | 143 ms | 34 ms | 72 ms | works |
-| **Appends are marked until their commit** | 33 | 144 | 34 | 73 | works |
+| Appends are marked until their commit | 33 | 144 | 34 | 73 | works |
 | They are marked while their descriptor is open | 35 | 141 | 33 | 76 | `EIO` |
 | A lone mount's mark waits for the store | 67 | 207 | 35 | 74 | works |
 
-## A rename without a dead mount's appends: mended, unless it was cut off
+## A rename without a dead mount's appends: open
 
-[The first design](marks-of-unsaved-writes.md) spared logs a mark, for three reasons. It costs a transaction for each commit, but that waits only for its second copy, and did not show above. Many mounts that share one log over a slow network were not timed.
-It would wait out outages, so an append now does without a mark that cannot be set. And a crash would bar the log's rotation. It does, but only over another file, only if lines were really lost, and only until the next commit.
-The mark has the reason of a new file, which other appenders' `fsync`s pass over, and which release 0.2.0 knows.
+[The first design](marks-of-unsaved-writes.md) spared logs a mark. The trial set one at the first append after each commit, with the reason of a new file, which other appenders' `fsync`s pass over. A mount that was out of touch did without it, so that a log goes on through an outage.
+The case then held, and so did over 600 others, the checker's `logs` and `stalls`, and the simulator's tests. It cost two mounts nothing that showed, and was landed.
+
+The full suite then failed `waiters_for_one_key_are_served_in_turn`, whose twelve mounts share one log. An `fsync` waited 13.6 s, or 4.4 rounds of the queue where 4 are allowed. The marks' key has one holder at a time, so each append and each `fsync` takes a further turn.
+That slows the use that appends are made for, in step with the number of mounts, so the mark was taken out again. What is left to try is to mark only while no other mount is appending, which the tokens' leases do not yet tell.
 
 A mark that lasts as long as the descriptor would cover a cut too. But it turns every open log of a vanished worker into a loss, and of every fork and snapshot, though nothing is missing. That needs an operator for no reason, and is the worse bug.
 

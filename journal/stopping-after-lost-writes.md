@@ -29,7 +29,7 @@ An independent hunt showed four scripts that exit with 0 after one kill and dest
 - **A database's shared memory stops nothing.** At first it did, and [an idle connection made every lapse need an operator](bugs/idle-wal-connection-makes-a-lapse-need-an-operator.md).
 - **Outsiders are refused while failed runs are being killed**, though they have seen nothing. Membership is the one thing that tells them apart, and the stop should not rest on it twice.
 - **A failed run's locks are given up for the mount.** Runs used to fail only with a lapse, which ends all locks. In the first build a killed member's unlock was refused like its other changes, and the mount lapsed over it. The checker's `replaced-runs` found that.
-- **A refused `write` counts as failed**, so that the close after it does not commit half a rewrite.
+- **A refused `write` counts as failed.** After a kill or a lapse nothing else is staged. But after a failed release, another program's close can still commit the half of a rewrite that it had staged. No test has provoked that kind of stop.
 
 ## What was deleted, and what was not
 
@@ -51,6 +51,6 @@ A run used to outlive a kill whose loss it had heard of and mended. It now ends 
 | Tests | Change |
 | --- | --- |
 | About thirty cases that go on to use the mount after a loss | They run `tarn rejoin` first. No assertion changed. |
-| Those of `lost_extensions.check`, `programs-see-what-their-age-allows-after-losses`, `restart-shows-a-mapping-*`, `restart-shows-a-sharer-*`, `other-mounts-append-shows-*`, `other-mounts-repair-*`, and four tests in `rejoin.rs` and one in `kills.rs` | They demanded that a later program, or any after a `sync FILE`, reads the saved bytes. They now demand a refusal until the rejoin, and those bytes after it. |
+| Those of `lost_extensions.check`, `programs-see-what-their-age-allows-after-losses`, `restart-shows-a-mapping-*`, `restart-shows-a-sharer-*`, `other-mounts-append-shows-*`, `other-mounts-repair-*`, and four tests in `rejoin.rs` and one in `kills.rs` | They demanded that a later program, or any after a `sync FILE`, reads the saved bytes. They now demand a refusal until the rejoin, and those bytes after it. What they demanded for older programs after a rejoin is withdrawn. |
 | `child-ends-a-run-before-its-writer-can-hear`, `upgrade-ends-a-run-that-has-heard-of-its-loss`, `old-loss-has-a-runs-exit-empty-a-file`, `guest-empties-a-file-after-its-run-has-ended` | A kill now ends their run. They lose stores to a full quota instead, which stops nothing. The last two still fail without their own fixes. |
-| The checker | Its operator runs `tarn rejoin` half a second after an heir has asked for it. Its judge excuses that mount's errors until then and no loss, and demands that no change or sync succeeds, other than a directory's move within a nest, which may move nothing, and that every run ends with 125. |
+| The checker | Its operator runs `tarn rejoin` half a second after an heir has asked for it. Its judge excuses that mount's errors until then and no loss, and demands that no change or sync succeeds, other than a directory's move within a nest, which may move nothing, and that every run ends with 125. It also [allows each old descriptor its one error](bugs/each-old-descriptor-hears-of-a-loss-once.md). It cannot tell whether a stop had a cause, which only the cases demand. |

@@ -102,7 +102,7 @@ impl Losers {
     /// What a GETATTR without a handle may show `caller` in place of `stat`.
     ///
     /// A `stat` by name must not fail: programs take that to mean that the file is missing, and start it afresh. So it shows
-    /// the file as they left it, like one on a disk that cannot be read.
+    /// the file as they left it, like one on a disk that cannot be read, until another mount has changed it.
     pub(crate) async fn screen(&self, caller: Caller, mut stat: Stat) -> Result<Stat> {
         if !self.bars(caller, stat.ino, Way::Call) {
             return Ok(stat);
@@ -110,11 +110,16 @@ impl Losers {
         if Box::pin(caller.thread.waiting_call()).await.is_some_and(|call| call.is_fstat()) {
             return Err(Io(Cause::LostWrites));
         }
-        if let Some(size) = self.lost.sizes.of(stat.ino).filter(|it| *it != stat.attributes.size) {
+        let Some(written) = self.lost.sizes.of(stat.ino) else { return Ok(stat) };
+        let later = Box::pin(self.cache.filesystem.handles.stat_if_overtaken(stat.ino)).await?;
+        let (size, allocated) = later
+            .map_or((written, stat.attributes.allocated.max(written)), |it| {
+                (it.attributes.size, it.attributes.allocated)
+            });
+        if size != stat.attributes.size {
             // The kernel has one size for all programs, and must not keep this one.
             self.cache.notifier.void_replies(stat.ino.into());
-            stat.attributes.size = size;
-            stat.attributes.allocated = stat.attributes.allocated.max(size);
+            (stat.attributes.size, stat.attributes.allocated) = (size, allocated);
         }
         Ok(stat)
     }

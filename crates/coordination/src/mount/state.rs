@@ -22,7 +22,6 @@ use super::listeners::{Alert, Batches, FeedPosition, Interest, Tap};
 use super::liveness::Liveness;
 use super::outbox::Loss;
 use super::session::Session;
-use super::stop::Stop;
 use super::view::View;
 use super::window::{Standstill, Window};
 use super::writer::{Life, Writer};
@@ -52,6 +51,15 @@ pub(super) enum Dormancy {
 pub(super) struct EarlierLoss {
     #[n(0)] pub(super) life: Life,
     #[n(1)] pub(super) is_reported: bool,
+}
+
+/// The lost writes for which a mount has [stopped](super::stop).
+#[derive(Clone, Default, Encode, Decode)]
+#[rustfmt::skip]
+pub(super) struct Stop {
+    #[n(0)] pub(super) files: BTreeSet<Ino>,
+    /// Whether a program in no run has made or seen any of their lost writes.
+    #[n(1)] pub(super) is_told: bool,
 }
 
 pub(super) struct State {

@@ -4,23 +4,12 @@
 //! fsync, and every read of those files. It keeps its leases and its locks, and stores what it has committed. It goes on
 //! [as after a lapse that has lost a change](super::revival).
 
-use std::collections::BTreeSet;
-
-use minicbor::{Decode, Encode};
 use tarn_format::{Ino, Key};
 
 use super::in_use::{FindStaged, Registry};
 use super::shared::Mount;
 use super::state::State;
 use super::writer::Life;
-
-#[derive(Clone, Default, Encode, Decode)]
-#[rustfmt::skip]
-pub(super) struct Stop {
-    #[n(0)] files: BTreeSet<Ino>,
-    /// Whether a program in no run has made or seen any of their lost writes.
-    #[n(1)] pub(super) is_told: bool,
-}
 
 impl Mount {
     /// Has each lapse ask which writes it is about to lose. `find` is called under the lock that transactions hold.

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use tarn_format::Ino;
 
 use super::Handles;
-use crate::Handle;
+use crate::context::Context;
+use crate::{Handle, Result, Stat, inode};
 
 impl Handles {
     /// Whether `ino` lacks writes that were accepted, no fsync has said so, and it is not being written afresh.
@@ -36,6 +37,23 @@ impl Handles {
         let is_doomed = self.commits.is_unsaved(ino) && !self.commits.may_yet_commit(ino);
         is_doomed
             || self.context.open.marks.get(ino).is_some_and(|it| it.has_loss || it.untold.is_some())
+    }
+
+    /// The attributes of `ino`, if another mount has committed to it since this one lost writes there, or has accepted their loss.
+    pub async fn stat_if_overtaken(&self, ino: Ino) -> Result<Option<Stat>> {
+        let Context { mount, open, .. } = &*self.context;
+        // A lapse enters its losses only as it ends.
+        let has_entered = mount.check_lease().is_ok();
+        let look = self.context.inspect(|transaction| {
+            let (stat, version) =
+                (self.context.stat_in(transaction, ino)?, inode::load(transaction, ino)?.version);
+            let is_overtaken = match open.marks.get(ino) {
+                Some(own) => own.version != version,
+                None => has_entered && !open.losses.is_incomplete(ino),
+            };
+            Ok(is_overtaken.then_some(stat))
+        });
+        look.await
     }
 
     /// Those of `inodes` that lack writes, though no `syncfs` here and no fsync anywhere has said so.

@@ -3,6 +3,7 @@ import mmap
 import os
 
 from lost_extensions import rejoin
+from lost_tokens import succeeds
 
 SIZE = 48 << 20
 
@@ -16,7 +17,10 @@ def run(rig):
         assert pages.find(b"x") < 0
         pages[-1] = ord("1")
         mapped[name] = file, pages
-    mapped["clean"][1].flush()
+        if name == "clean":
+            pages.flush()
+            rig.restart("a")
+            rig.expect(succeeds(os.fsync, file), "a kill that had lost nothing failed an fsync")
     os.kill(rig.pids["a"], 9)
     rejoin(rig)
     for name, (file, pages) in mapped.items():

@@ -12,6 +12,8 @@ try:
 except OSError:
     with open("result", "w") as again:
         again.write("work")
+else:
+    raise SystemExit("nothing was lost")
 print("saved", flush=True), input()
 """
 
