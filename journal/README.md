@@ -227,13 +227,14 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [The last check of release 0.2.0](last-check-of-0.2.0.md), and [its seeds and scenarios](last-seeds-and-scenarios.md).
 - [A busy workspace on separate machines](busy-on-separate-machines.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
+- [The figures of 0.3.0](figures-of-0.3.0.md), beside those of e47d27c6.
 - [The figures of 0.2.0](figures-of-0.2.0.md): every run behind the benchmarks, and each target as met or missed.
 - [The benchmarks before 0.2.0](figures-before-0.2.0.md): busy workspaces, packed workers and scale, with their commits and targets.
 - [The figures of 53cccdcd](figures-of-53cccdcd.md): every run behind that page's main job, and what got worse.
 - [Where the main job's time goes](where-the-time-goes.md), phase by phase, beside its limit.
-- [CI's schedule](ci-schedule.md), and the failures that were traced.
+- [CI's schedule](ci-schedule.md), and the failures that were traced. [Steady tests](steady-tests.md) has the rig's helpers, and what is not traced.
 - Attacks on recent changes, by testers who did not write them: [marks and losses](attacks/marks-and-losses.md), [the stop](attacks/the-stop.md), [mappings](attacks/mappings.md), [direct reads and the daemon's own descriptors](attacks/pins-and-kept-files.md), [true names, inspected callers and signals](attacks/names-callers-and-signals.md),
-  [cached mounts and runs](attacks/cached-mounts-and-runs.md), [the membership and fate of runs](attacks/membership-and-fate-of-runs.md), [level 2 and read-only keys](attacks/level-and-readers.md), [purges, probes and restored prefixes](attacks/purges-and-probes.md), [rejoining, expulsions, quiet volumes and merges](attacks/rejoins-and-merges.md),
+  [cached mounts and runs](attacks/cached-mounts-and-runs.md), [safe merges](attacks/safe-merges.md), [the membership and fate of runs](attacks/membership-and-fate-of-runs.md), [level 2 and read-only keys](attacks/level-and-readers.md), [purges, probes and restored prefixes](attacks/purges-and-probes.md), [rejoining, expulsions, quiet volumes and merges](attacks/rejoins-and-merges.md),
   [repacking, large files, encryption and new keys](crossing-large-files-and-keys.md), [WAL mode, encryption, forks that mount and previews](attacks/wal-keys-forks-and-previews.md), and [the last fixes](attacks/last-fixes.md).
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).

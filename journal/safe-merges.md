@@ -43,6 +43,7 @@ Settling, giving back, the list of steps and `.tarn-saved-*` are gone. A killed 
 
 A file of whole 512-byte pages brings its `-wal`, `-journal` and `-shm` into the plan, which costs three lookups for one file in 512. Reading each changed file's header would have fetched it.
 The first version stopped there, and a server that opened the database during the merge still corrupted it: its commit is in a new file. So a stamp is refused while SQLite holds a lock on the file.
+An attack then found that a mere reader between the database's rename and its log's corrupted it. So the merge holds a lock on its copy, or on a database that stays, until the files beside it are in place. It does not lock a file that goes, since a waiter would go on with that one.
 A program that has opened the old file and has yet to take its first lock is not seen, as with any rename.
 
 ## What it costs
@@ -52,3 +53,4 @@ Each change of the record reads both heads again, and a merge lists `merge/` onc
 ## What is left
 
 False conflicts at files that were only in the parent's lanes, and the private names that a user cannot read. Both have cases.
+So do three finds of [the attack](attacks/safe-merges.md): a removal after a killed merge, e47d27c6's merges between siblings, and the time of a deep tree. A kill between a database and its log has none. The eight fixes after that attack have had no other.
