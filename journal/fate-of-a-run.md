@@ -21,3 +21,6 @@ A rewrite that has lasted until a commit is not taken back, and a shell's `>` co
 
 **Which failed calls give 125?** Those that say nothing of the call or its file: no store, no answer in time, a lapse, an earlier daemon, and the daemon's stop. Damaged bytes, a conflict and a file with lost writes do not,
 since a control plane would start such a job again for ever. An heir that has no store does not know whose call it fails, so that counts for every run. The note lasts as long as the run, so a shell that met an outage long ago gives 125 for `exit 1`.
+
+**Cost.** A member's close that would commit the truncation of a saved file has the daemon read the keeper's `status` twice: 2.2 kB, and roughly 50 µs on a busy machine. A new file's close reads nothing more.
+For 3,000 new files in a run the daemon made 72,800 reads before these changes and 73,000 after. For 3,000 rewrites it made 81,700 and 94,000.
