@@ -27,9 +27,10 @@ Eight mounts with twelve threads each saved files of 3 MiB over links of 80 Mbit
 | --- | --- |
 | A limit of 64 MiB, with parts and a short recovery | `EIO`, with only 78 MiB in the lanes. |
 | And the steward's mount sends one pack at a time while a mount is suspended | `EIO`, with 90 MiB. |
-| And while a checkpoint is 5 s late, with a limit of 16 MiB for commits of 1 MiB or more | No error. Suspensions lasted up to 15 s. |
+| And while a checkpoint is 5 s late, with a limit of 16 MiB for commits of 1 MiB or more | No error in one run, with suspensions of up to 15 s. `EIO` in the next, after one of 30 s. |
+| And a mount that is sending packs puts every commit of 1 MiB or more in one | No error in four runs of five. In the other a mount waited 39 s with 3 MiB in the lanes, which was too little to make packs give way. So they now do whenever a mount has asked to resume. |
 
-We had guessed that the size of the backlog was the whole trouble. But one part of 32 MiB took **66 s** beside its own mount's twelve uploads, and 8 s once they made way. A suspended mount waits for that. The last two changes were not run apart.
+We had guessed that the size of the backlog was the whole trouble. But one part of 32 MiB took **66 s** beside its own mount's twelve uploads, and 8 s once they made way. A suspended mount waits for that. The third build's two changes were not run apart. It still refilled the lanes after every checkpoint, so that a mount could have to wait for two, and a change of steward.
 
 **Still there:** links that are full and drop packets lose heartbeats too, so that run had 13 stewards.
 
@@ -37,7 +38,7 @@ We had guessed that the size of the backlog was the whole trouble. But one part 
 
 ## Parts
 
-A part is a prefix of the tail, and so is a checkpoint that might have begun earlier, but for one thing. A batch can be in two lanes, and a mount may be reading its chunks from the copy that the steward ignored. So a part keeps every slot with any copy of a later batch (`steward/ledger.rs`).
+A part is a prefix of the tail, and so is a checkpoint that might have begun earlier, but for two things. A recovered tail is not in the order of time, so [its parts make no points](bugs/point-made-after-a-crash-has-a-later-fsync-without-an-earlier-one.md). And a batch can be in two lanes, and a mount may be reading its chunks from the copy that the steward ignored. So a part keeps every slot with any copy of a later batch (`steward/ledger.rs`).
 The model has the rule as `KeepSlotsOfLaterParts`. It has no chunks, so the reason for keeping second copies rests on a unit test.
 
 A part ends with a segment. If it still strands one that it does not wholly cover, the next checkpoint takes the whole tail.

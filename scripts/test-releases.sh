@@ -38,3 +38,4 @@ for earlier in "$EARLIER_TARN" "$OUTDATED_TARN"; do
 done
 isolate 20m env NEXT_TARN="$work/next" \
     tests/reproducers/run target/release/tarn tests/reproducers/{outdated_release,last_release,last_release_guest,last_release_pid,next_release}.py
+isolate 20m tests/reproducers/run target/release/tarn crash-with-a-backlog

@@ -8,4 +8,4 @@
 
 **Fix.** It reads only the segments' starts, and the mount waits while it reads further (`coordination/src/lane.rs`). The lanes [are bounded](../lanes-backlog.md) too.
 
-**Test.** The case of this name, which is a long one, and makes its backlog with an earlier release if `EARLIER` names one. CI has `recovery-does-not-wait-for-files-bytes`, and `a_recovery_goes_on_only_while_it_reads_further`.
+**Test.** The case of this name, which is a long one, and which `scripts/test-releases.sh` runs on a backlog that the last release has made. CI has `recovery-does-not-wait-for-files-bytes`, and `a_recovery_goes_on_only_while_it_reads_further`.

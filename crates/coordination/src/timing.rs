@@ -20,6 +20,8 @@ impl Timing {
     pub const LEASE: Duration = LEASE;
     /// How long an operation waits before it fails.
     pub const OPERATION_DEADLINE: Duration = OPERATION_DEADLINE;
+    /// How long a commit may wait for room in the lanes.
+    pub const ROOM_PATIENCE: Duration = ROOM_PATIENCE;
 }
 
 // The three.

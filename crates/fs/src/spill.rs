@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tarn_coordination::{Began, ChunkSource, Timing};
+use tarn_coordination::{Began, ChunkSource, LaneRoom, Timing};
 use tarn_format::{Framing, Key, ObjectId, PackBuilder, Place};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
@@ -192,6 +192,12 @@ impl Spiller {
         self.context.host.spawn(hand_over.boxed());
     }
 
+    /// Room in the lanes for a commit with so many `bytes` in memory, or `None` if those must be spilled.
+    pub(crate) async fn room_in_lanes(&self, bytes: usize) -> Option<LaneRoom> {
+        let is_uploading = self.uploads.available_permits() < UPLOADS_AT_ONCE;
+        self.context.mount.room_in_lanes(bytes, is_uploading).await
+    }
+
     /// Waits for an upload, or for its turn. That fails once packs have been failing for as long as an
     /// operation may wait, but not for a store that is only slow. The uploads go on regardless.
     pub(crate) async fn wait_for<T>(&self, upload: impl Future<Output = T>) -> Result<T> {
@@ -203,7 +209,9 @@ impl Spiller {
                 return Ok(outcome);
             }
             let (now, failing_since) = (self.context.host.now(), *self.failing_since.lock());
-            let waited = failing_since.map_or(Duration::ZERO, |since| now - since.max(began));
+            // The commit may have waited for room in the lanes before it sent anything.
+            let failed_for = failing_since.map(|since| now - since + Timing::ROOM_PATIENCE);
+            let waited = failed_for.unwrap_or_default().min(now - began);
             left = Timing::OPERATION_DEADLINE.saturating_sub(waited);
             if left.is_zero() {
                 self.context.mount.note_giving_up();

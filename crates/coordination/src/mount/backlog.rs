@@ -46,11 +46,13 @@ impl Class {
 
 impl Mount {
     /// Room for a commit of so many `bytes`, or `None` if those must go in a pack. It waits only briefly.
-    pub async fn room_in_lanes(&self, bytes: usize) -> Option<LaneRoom> {
-        if bytes > LaneRoom::BYTES_MAX {
+    ///
+    /// A mount that `is_uploading` packs already may be filling its link. It then leaves the steward nothing that is worth a pack.
+    pub async fn room_in_lanes(&self, bytes: usize, is_uploading: bool) -> Option<LaneRoom> {
+        let (shared, class) = (&self.shared, Class::of(bytes));
+        if bytes > LaneRoom::BYTES_MAX || is_uploading && !class.waits {
             return None;
         }
-        let (shared, class) = (&self.shared, Class::of(bytes));
         let take = |state: &mut State| {
             state.window.forget_answered(&shared.liveness.lock());
             // An unmount makes its commits in turn, and has no time for a wait or a small pack for each.
@@ -68,15 +70,18 @@ impl Mount {
     }
 
     /// Waits until a pack may be sent, and is kept until it has been. While this mount's steward is late in moving a backlog, or
-    /// a suspended mount needs that done, packs go one at a time, so that most of a slow link is left for it.
+    /// a suspended mount is waiting for a checkpoint, packs go one at a time, so that most of a slow link is left for it.
     pub fn yield_to_checkpoint(
         &self,
     ) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
         let shared = self.shared.clone();
         async move {
+            let is_calm = |state: &mut State| {
+                (!state.is_checkpoint_urgent(shared.signs.is_awaited())).then_some(())
+            };
             tokio::select! {
                 biased;
-                () = shared.until(|state| (!state.is_backlog_urgent()).then_some(())) => None,
+                () = shared.until(is_calm) => None,
                 turn = shared.lone_upload.clone().acquire_owned() => turn.ok(),
             }
         }
@@ -103,14 +108,12 @@ impl State {
         (class.windows / self.roster.members.len().max(1)).max(LaneRoom::BYTES_MAX)
     }
 
-    fn is_backlog_urgent(&mut self) -> bool {
+    fn is_checkpoint_urgent(&mut self, is_awaited: bool) -> bool {
         let (backlog, generation) = (self.view.backlog(), self.view.generation);
         let earlier = self.standstill.filter(|it| it.0 == generation);
         self.standstill =
             (backlog >= LARGE.limit).then(|| earlier.unwrap_or(Standstill(generation, self.now)));
         let is_late = self.standstill.is_some_and(|it| self.now - it.1 >= CHECKPOINTING / 2);
-        let is_awaited = backlog >= LaneRoom::BYTES_MAX
-            && self.roster.suspended.iter().any(|writer| self.roster.may_resume(*writer));
         (is_late || is_awaited) && self.session.as_ref().is_some_and(|it| it.hosts_steward)
     }
 }

@@ -80,7 +80,7 @@ impl Mount {
             in_use,
             nameless: Default::default(),
             executor: Default::default(),
-            slots_read: Default::default(),
+            signs: Default::default(),
             lone_upload: Arc::new(Semaphore::new(1)),
             // Names start at random, because a copy of the volume has the same writer ids, and a
             // shared disk cache may already hold the copy's objects.
@@ -299,7 +299,7 @@ async fn superseded(shared: &Shared) {
 /// Waits for as long as a mount may take, which is longer if the store has been setting it back.
 async fn give_up_mounting(shared: &Shared) -> MountError {
     let setup = &shared.setup;
-    shared.slots_read.stand_still_for(MOUNT_DEADLINE).await;
+    shared.signs.slots_read.stand_still_for(MOUNT_DEADLINE).await;
     // A steward that has no seat waits out the leases of those who have.
     // A mount that polls may be waiting one out too, and so may one that has found its steward stalled.
     let has_lease_to_wait = |state: &mut State| {

@@ -17,7 +17,6 @@ use super::liveness::Liveness;
 use super::nameless::Nameless;
 use super::state::State;
 use crate::election::Event;
-use crate::lane::SlotsRead;
 use crate::message::ToSteward;
 use crate::timing::LEASE;
 use crate::{Setup, steward};
@@ -58,7 +57,7 @@ pub(super) struct Shared {
     pub(super) finish_releases: OnceLock<FinishReleases>,
     pub(super) executor: OnceLock<Executor>,
     pub(super) next_name: AtomicU64,
-    pub(super) slots_read: SlotsRead,
+    pub(super) signs: steward::Signs,
     /// See [`Mount::yield_to_checkpoint`].
     pub(super) lone_upload: Arc<Semaphore>,
 }

@@ -297,8 +297,8 @@ impl Supervisor {
         claim.first_new_writer = claim.first_new_writer.or(inherited);
         let memoirs = shared.state.read().memoirs.clone();
         let term = Term { claim, current, sent, shares_lane, deputy, memoirs };
-        let (reader, slots_read) = (shared.reader.clone(), shared.slots_read.clone());
-        let steward = StewardHandle::start(shared.setup.clone(), reader, slots_read, term, ended);
+        let (reader, signs) = (shared.reader.clone(), shared.signs.clone());
+        let steward = StewardHandle::start(shared.setup.clone(), reader, signs, term, ended);
         self.early
             .drain(..)
             .for_each(|(_, applicant)| steward.tell(steward::Event::Applied(applicant)));

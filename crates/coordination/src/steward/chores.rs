@@ -47,6 +47,10 @@ pub(super) struct Chores {
     /// The committed head's index has been the same since this revision, or earlier.
     index_revision: u64,
     staged: Option<PendingRevision>,
+    /// How many of the tail's batches a recovery has put in order. That order is not one of time, so an index with only some is no moment.
+    pub(super) recovered: usize,
+    /// Whether the next head's index is such a one.
+    is_no_moment: bool,
     checked_at: Moment,
     checkpointing: Checkpointing,
     pub(super) compaction: Compaction,
@@ -76,6 +80,8 @@ impl Chores {
             // Taking over changed nothing but the steward.
             index_revision: head.revision - 1,
             staged: None,
+            recovered: 0,
+            is_no_moment: false,
             checked_at: Moment::default(),
             checkpointing: Checkpointing::new(now),
             compaction: Compaction::idle(now),
@@ -324,6 +330,9 @@ impl Chores {
         watermarks: Vec<Watermark>,
         context: &mut Context,
     ) {
+        revision.replaces_no_moment = self.is_no_moment;
+        self.is_no_moment =
+            batches < self.recovered && (self.is_no_moment || revision.changed.is_some());
         let replaced = (&self.manifest, &self.stranded);
         record(&mut self.thinning.history, context.renewal.head(), replaced, &mut revision);
         let Revision { manifest, garbage, stranded, cleared, .. } = revision;
@@ -351,6 +360,7 @@ impl Chores {
             self.staged.take_if(|staged| staged.revision <= head.revision)
         {
             self.index_revision = head.revision;
+            self.recovered = self.recovered.saturating_sub(batches);
             context.actions.push(Action::Discard(context.ledger.take_checkpointed(batches)));
             let manifest = head.manifest.clone();
             context.peers.broadcast(&ToMount::Checkpointed { manifest, watermarks });

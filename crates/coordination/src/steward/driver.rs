@@ -1,6 +1,7 @@
 //! The task that runs a [`Steward`]: it reads the clock, and carries out the steward's jobs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tarn_chunks::Reader;
@@ -26,6 +27,20 @@ pub(crate) struct StewardHandle {
     _task: Task,
 }
 
+/// What a mount's stewards show it of their work.
+#[derive(Clone, Default)]
+pub(crate) struct Signs {
+    pub(crate) slots_read: SlotsRead,
+    is_awaited: Arc<AtomicBool>,
+}
+
+impl Signs {
+    /// Whether a suspended mount has asked the latest to resume, and so may be waiting for a checkpoint.
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.is_awaited.load(Ordering::Relaxed)
+    }
+}
+
 /// All that a job needs from outside.
 #[derive(Clone)]
 struct Driver {
@@ -36,7 +51,7 @@ struct Driver {
     upkeep: Upkeep,
     epoch: Epoch,
     mandate: Mandate,
-    slots_read: SlotsRead,
+    signs: Signs,
     events: Mailbox,
 }
 
@@ -121,7 +136,7 @@ impl StewardHandle {
     pub(crate) fn start(
         setup: Setup,
         reader: Reader,
-        slots_read: SlotsRead,
+        signs: Signs,
         term: Term,
         ended: impl FnOnce() + Send + 'static,
     ) -> Self {
@@ -142,7 +157,7 @@ impl StewardHandle {
             events: events.clone(),
             setup,
             reader,
-            slots_read,
+            signs,
             epoch,
         };
         let steward = Steward::new(driver.facts(None), term, host.random());
@@ -175,6 +190,10 @@ impl Driver {
                 return end;
             }
             gauge.set(steward.is_busy());
+            if steward.reviewed_at == facts.now {
+                let is_awaited = steward.peers.iter().any(|peer| peer.resumption.is_some());
+                self.signs.is_awaited.store(is_awaited, Ordering::Relaxed);
+            }
             jobs.retain(|(job, _)| job.is_wanted());
             while let Some(action) = steward.poll_action() {
                 match action {
@@ -350,7 +369,7 @@ impl Driver {
             writer,
             host: self.setup.host.clone(),
             mandate: self.mandate.clone(),
-            slots_read: self.slots_read.clone(),
+            slots_read: self.signs.slots_read.clone(),
         }
     }
 }

@@ -74,7 +74,7 @@ use tarn_format::{Expulsion, Level, Millis, WriterId};
 use tarn_host::Moment;
 
 use self::chores::{Chores, Context};
-pub(crate) use self::driver::StewardHandle;
+pub(crate) use self::driver::{Signs, StewardHandle};
 use self::fitness::Fitness;
 use self::handover::Handover;
 use self::holders::Holders;

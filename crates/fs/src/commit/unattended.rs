@@ -47,8 +47,10 @@ impl Commits {
                 None => return Ok(false),
                 Some((earlier, _)) if earlier.changes_only_times() => return Ok(true),
                 Some((earlier, call)) => {
-                    match self.context.mount.room_in_lanes(earlier.memory_bytes()).await {
+                    match self.spiller.room_in_lanes(earlier.memory_bytes()).await {
                         Some(room) => break (earlier, call, room),
+                        // What the call has written over is not spilled.
+                        None if file.staged.lock().memory_bytes() == 0 => return Ok(false),
                         None => self.spiller.spill(&file)?,
                     }
                 }

@@ -15,15 +15,16 @@ def run(rig):
     rig.mount("steward", "--cache-size", "0", env=env)
     mounts, noise, files = [rig.mount(name, "--cache-size", "0") for name in "ab"], os.urandom(4 * MIB), {}
 
-    def save(count, size):
+    def save(count, size, threads=16):
         names = range(len(files), len(files) + count)
         files.update(dict.fromkeys(names, size))
-        with ThreadPoolExecutor(16) as pool:
+        with ThreadPoolExecutor(threads) as pool:
             list(pool.map(lambda name: (mounts[name % 2] / str(name)).write_bytes(noise[name:name + size]), names))
         return lane_bytes(rig)
 
-    held = save(32, 3 * MIB)
-    assert held >= 16 * MIB, "no file went into a lane"
+    # Beside another upload, such a file would go in a pack anyway.
+    assert save(20, 3 * MIB, threads=1) >= 16 * MIB, "the files did not go into the lanes"
+    held = save(16, 3 * MIB)
     rig.expect(held <= LARGE_FILES_BOUND, f"the lanes hold {held // MIB} MiB of large files")
     while held < 64 * MIB:
         held = save(16, 3 * MIB // 4)

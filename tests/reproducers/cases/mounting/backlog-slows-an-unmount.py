@@ -4,6 +4,8 @@ import signal
 import threading
 import time
 
+from backlogs import MIB, lane_bytes
+
 TIMEOUT, FILES, SIZE = 200, 24, 256 << 10
 
 
@@ -18,8 +20,9 @@ def run(rig):
 
     rig.mount("steward", env=rig.proxy(hold_checkpoints))
     a, content = rig.mount("a"), os.urandom(SIZE)
-    for index in range(86):
+    for index in range(88):
         (a / f"backlog{index}").write_bytes(os.urandom(768 << 10))
+    assert lane_bytes(rig) >= 64 * MIB, "the lanes did not fill"
     for index in range(FILES):
         os.write(os.open(a / str(index), os.O_WRONLY | os.O_CREAT), content)
     start = time.monotonic()

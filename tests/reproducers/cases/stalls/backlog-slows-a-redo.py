@@ -5,7 +5,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-TIMEOUT, FILES, SIZE = 200, 6, 128 << 10
+from backlogs import MIB, lane_bytes
+
+TIMEOUT, FILES, SIZE = 200, 16, 128 << 10
 
 
 def run(rig):
@@ -40,8 +42,9 @@ def run(rig):
     is_armed.set()
     os.stat(steward / "own" / "0")
     assert has_begun.wait(20), "no checkpoint began"
-    for index in range(86):
+    for index in range(88):
         (steward / f"backlog{index}").write_bytes(os.urandom(768 << 10))
+    assert lane_bytes(rig) >= 64 * MIB, "the lanes did not fill"
     cutter.communicate(b"flush ruleset\n")
     time.sleep(3)
     has_backlog.set()
