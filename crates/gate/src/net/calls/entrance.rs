@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread;
 
 use rustix::io::Errno;
@@ -27,6 +28,8 @@ pub(crate) struct Entrance {
     may_enter: bool,
     program: Program,
     keeper: UnixStream,
+    /// The other end of that, if it is in this process.
+    children: Weak<UnixStream>,
 }
 
 impl Entrance {
@@ -38,11 +41,15 @@ impl Entrance {
     ) -> io::Result<Entrance> {
         let (namespace, runtime) = (supervisor.sides.namespace.open()?, Handle::current());
         let (keeper, children) = UnixStream::pair()?;
+        let children = Arc::new(children);
+        let entrance =
+            Entrance::from_parts([namespace.into(), keeper.into()], another_user.is_none());
+        let entrance = Entrance { children: Arc::downgrade(&children), ..entrance };
         // On a thread, since whoever spawns the child is blocked until it has entered.
         thread::Builder::new()
             .name("entrance".into())
             .spawn(move || admit(&children, another_user, &origin, &supervisor, &runtime))?;
-        Ok(Entrance::from_parts([namespace.into(), keeper.into()], another_user.is_none()))
+        Ok(entrance)
     }
 
     /// What another process needs to have its own children enter.
@@ -52,11 +59,23 @@ impl Entrance {
 
     pub(crate) fn from_parts([namespace, keeper]: [OwnedFd; 2], may_enter: bool) -> Entrance {
         let program = policy::program(may_enter);
-        Entrance { namespace: namespace.into(), may_enter, program, keeper: keeper.into() }
+        Entrance {
+            namespace: namespace.into(),
+            may_enter,
+            program,
+            keeper: keeper.into(),
+            children: Weak::new(),
+        }
     }
 
     /// Runs between `fork` and `exec`, so it makes only system calls.
     pub(crate) fn enter(&self) -> io::Result<()> {
+        // With its copy of that end, the child would wait for ever for a keeper that has been killed.
+        let children = self.children.upgrade().map(ManuallyDrop::new);
+        if let Some(children) = &children {
+            // SAFETY: the thread that owns it is not in this process, and nothing here drops it.
+            unsafe { libc::close(children.as_raw_fd()) };
+        }
         match self.may_enter {
             true => {
                 move_into_link_name_space(self.namespace.as_fd(), Some(LinkNameSpaceType::Network))?
@@ -79,13 +98,21 @@ impl Entrance {
         };
         let listener = install(flags | SECCOMP_FILTER_FLAG_RESTART_BEFORE_RECV)
             .or_else(|_| install(flags))? as i32;
+        // While the child has this, a call that the filter stops would wait for ever if the keeper has gone.
+        // SAFETY: the descriptor is new.
+        let _listener = unsafe { OwnedFd::from_raw_fd(listener) };
         // The keeper fetches the descriptor, since `sendmsg` would now wait for the keeper.
-        (&self.keeper).write_all(
-            [std::process::id() as i32, listener].map(i32::to_ne_bytes).as_flattened(),
-        )?;
-        match read_number(&self.keeper)? {
-            0 => Ok(()),
-            error => Err(io::Error::from_raw_os_error(error)),
+        let request = [std::process::id() as i32, listener].map(i32::to_ne_bytes);
+        match (&self.keeper)
+            .write_all(request.as_flattened())
+            .and_then(|()| read_number(&self.keeper))
+        {
+            Ok(0) => Ok(()),
+            Ok(error) => Err(io::Error::from_raw_os_error(error)),
+            // Its parent has gone, so an attempt to report that would abort it.
+            // SAFETY: it only ends this child.
+            Err(_) if children.is_some() => unsafe { libc::_exit(125) },
+            Err(error) => Err(error),
         }
     }
 }
