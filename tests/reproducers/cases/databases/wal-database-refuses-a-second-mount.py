@@ -1,6 +1,6 @@
 """While a connection on one mount has a SQLite database open in WAL mode, one on another is refused, and so can miss no commit.
 
-That holds for a reader as for a writer, and for an idle connection as for a transaction. Once the first has closed, the second has all its commits.
+That holds for a writer and a reader, even on a read-only mount. Once the first has closed, the second has all its commits.
 """
 from connections import Connection, FailedError
 
@@ -10,6 +10,7 @@ def run(rig):
     a, b = rig.mount("a"), rig.mount("b")
     first = Connection(a / "db", "pragma journal_mode = wal", "pragma synchronous = off", "create table t (x)", "insert into t values (1)")
     others = {statement: Connection(b / "db", timeout=0) for statement in ("select * from t", "insert into t values (2)")}
+    others["select x from t"] = Connection(rig.mount("c", "--read-only") / "db", timeout=0)
     for statement, other in others.items():
         other.send(statement)
     for statement, other in others.items():
@@ -17,7 +18,7 @@ def run(rig):
             outcome = other.rows()
         except FailedError as error:
             outcome = error
-        rig.expect(str(outcome) == "SQLITE_PROTOCOL: locking protocol", f"on the second mount, `{statement}` gave {outcome}")
+        rig.expect(str(outcome) == "SQLITE_PROTOCOL: locking protocol", f"on another mount, `{statement}` gave {outcome}")
         other.close()
     first.ask("insert into t values (4)")
     first.close()
