@@ -28,11 +28,12 @@ Eight mounts with twelve threads each saved files of 3 MiB over links of 80 Mbit
 | A limit of 64 MiB, with parts and a short recovery | `EIO`, with only 78 MiB in the lanes. |
 | And the steward's mount sends one pack at a time while a mount is suspended | `EIO`, with 90 MiB. |
 | And while a checkpoint is 5 s late, with a limit of 16 MiB for commits of 1 MiB or more | No error in one run, with suspensions of up to 15 s. `EIO` in the next, after one of 30 s. |
-| And a mount that is sending packs puts every commit of 1 MiB or more in one | No error in four runs of five. In the other a mount waited 39 s with 3 MiB in the lanes, which was too little to make packs give way. So they now do whenever a mount has asked to resume. |
+| And a mount that is sending packs puts every commit of 1 MiB or more in one | No error in four runs of five. In the other a mount waited 39 s with 3 MiB in the lanes, which was too little to make packs give way.  |
+| And packs give way whenever a mount has asked to resume, whatever the backlog | No error in six runs. |
 
 We had guessed that the size of the backlog was the whole trouble. But one part of 32 MiB took **66 s** beside its own mount's twelve uploads, and 8 s once they made way. A suspended mount waits for that. The third build's two changes were not run apart. It still refilled the lanes after every checkpoint, so that a mount could have to wait for two, and a change of steward.
 
-**Still there:** links that are full and drop packets lose heartbeats too, so that run had 13 stewards.
+**Still there:** links that are full and drop packets lose heartbeats too, so a run has up to 13 stewards.
 
 **Not built:** letting a suspended mount resume before its bytes have moved, by listing its segments as stranded. That would end the wait, but forks, points and a fast log all treat a stranded segment as a rare mishap.
 

@@ -1,5 +1,6 @@
 """A steward whose checkpoints do not end, so that the bytes of small files stay in the lanes."""
 import contextlib
+import itertools
 import os
 import threading
 
@@ -7,8 +8,8 @@ MIB = 1 << 20
 
 
 def lane_bytes(rig):
-    total = 0
-    for path in (rig.home / "store").glob("*/*/log*/*/*"):
+    total, stores = 0, (rig.home / "store", rig.home / "log")
+    for path in itertools.chain(*(store.glob("*/*/log*/*/*") for store in stores)):
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_size
     return total

@@ -17,7 +17,6 @@ def churn(directory):
 
 def crash_while_saving_in_turn(rig):
     """One program saves numbered files through two mounts in turn, beside others. Returns their names, in order."""
-    rig.start(latency="20")
     rig.mount("steward", env=holding_repacks(rig)[0])
     names = ["deputy", "quiet", "busy", "c", "d", "e"]
     mounts = {name: rig.mount(name) for name in names}

@@ -47,9 +47,7 @@ pub(super) struct Chores {
     /// The committed head's index has been the same since this revision, or earlier.
     index_revision: u64,
     staged: Option<PendingRevision>,
-    /// How many of the tail's batches a recovery has put in order. That order is not one of time, so an index with only some is no moment.
-    pub(super) recovered: usize,
-    /// Whether the next head's index is such a one.
+    /// Whether the next head's index has only some of a recovered tail.
     is_no_moment: bool,
     checked_at: Moment,
     checkpointing: Checkpointing,
@@ -80,7 +78,6 @@ impl Chores {
             // Taking over changed nothing but the steward.
             index_revision: head.revision - 1,
             staged: None,
-            recovered: 0,
             is_no_moment: false,
             checked_at: Moment::default(),
             checkpointing: Checkpointing::new(now),
@@ -108,6 +105,11 @@ impl Chores {
             let garbage = Garbage { slots: Vec::new(), objects: vec![replaced.object] };
             self.garbage.add(renewal.record_in_time(), garbage);
         }
+    }
+
+    /// Notes that a recovery has just put the `ledger`'s tail in order.
+    pub(super) fn note_recovered(&mut self, ledger: &Ledger) {
+        self.checkpointing.recovered = ledger.tail().len();
     }
 
     pub(super) fn put_off_checkpointing(&mut self, until: Moment) {
@@ -331,8 +333,8 @@ impl Chores {
         context: &mut Context,
     ) {
         revision.replaces_no_moment = self.is_no_moment;
-        self.is_no_moment =
-            batches < self.recovered && (self.is_no_moment || revision.changed.is_some());
+        self.is_no_moment = batches < self.checkpointing.recovered
+            && (self.is_no_moment || revision.changed.is_some());
         let replaced = (&self.manifest, &self.stranded);
         record(&mut self.thinning.history, context.renewal.head(), replaced, &mut revision);
         let Revision { manifest, garbage, stranded, cleared, .. } = revision;
@@ -360,7 +362,7 @@ impl Chores {
             self.staged.take_if(|staged| staged.revision <= head.revision)
         {
             self.index_revision = head.revision;
-            self.recovered = self.recovered.saturating_sub(batches);
+            self.checkpointing.recovered = self.checkpointing.recovered.saturating_sub(batches);
             context.actions.push(Action::Discard(context.ledger.take_checkpointed(batches)));
             let manifest = head.manifest.clone();
             context.peers.broadcast(&ToMount::Checkpointed { manifest, watermarks });

@@ -52,7 +52,7 @@ impl Steward {
         if let Some(mut recovery) = self.recovery.take_if(|_| is_complete) {
             tracing::debug!(batches = recovery.durable.len(), "every lane is accounted for");
             recovery.publish(&mut self.ledger)?;
-            self.chores.recovered = self.ledger.tail().len();
+            self.chores.note_recovered(&self.ledger);
             let Recovery { changes_quota, offers, memoirs, .. } = recovery;
             // The last steward may not have heard of that.
             if !changes_quota {

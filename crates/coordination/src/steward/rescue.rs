@@ -27,7 +27,7 @@ impl Steward {
             let views = self.peers.iter().filter_map(|peer| Some(&peer.progress.as_ref()?.applied));
             if are_vouched_for(&recovery.durable, views, &self.ledger) {
                 recovery.publish(&mut self.ledger)?;
-                self.chores.recovered = self.ledger.tail().len();
+                self.chores.note_recovered(&self.ledger);
                 // Only now does the tail have every batch of the slots that a checkpoint records.
                 self.with_chores(Chores::checkpoint_if_needed);
             }

@@ -5,4 +5,5 @@ TIMEOUT = 200
 
 
 def run(rig):
+    rig.start(latency="20")
     check_points(rig, crash_while_saving_in_turn(rig))

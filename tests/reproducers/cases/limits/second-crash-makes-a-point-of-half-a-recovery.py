@@ -16,6 +16,7 @@ TIMEOUT = 200
 
 
 def run(rig):
+    rig.start(latency="20")
     saved = crash_while_saving_in_turn(rig)
     rig.mount("second", env=holding_repacks(rig, allowance=40 * MIB)[0])
     while lane_bytes(rig) > 30 * MIB:

@@ -29,6 +29,8 @@ pub(super) struct Checkpointing {
     limit: Option<usize>,
     /// How many batches are left for its later parts, of the tail with which the present checkpoint began.
     left: usize,
+    /// How many of the tail's batches a recovery has put in order. That order is not one of time, so an index with only some is no moment.
+    pub(super) recovered: usize,
 }
 
 impl Checkpointing {
@@ -40,6 +42,7 @@ impl Checkpointing {
             not_before: now,
             limit: None,
             left: 0,
+            recovered: 0,
         }
     }
 
@@ -87,7 +90,9 @@ impl Checkpointing {
         context: &mut Context,
     ) {
         let tail = context.ledger.tail();
-        let count = self.limit.map_or_else(|| part_length(tail), |limit| limit.min(tail.len()));
+        // If a fast log is lost, the index is all that is left, so it must be a moment.
+        let least = if context.renewal.head().log.is_some() { self.recovered } else { 0 };
+        let count = self.limit.unwrap_or_else(|| part_length(tail).max(least)).min(tail.len());
         self.left = if self.limit.take().is_some() { 0 } else { self.left.saturating_sub(count) };
         tracing::debug!(count, left = self.left, "starting a checkpoint");
         self.running = Some(context.actions.start(Job::Checkpoint {
