@@ -3,13 +3,14 @@ import contextlib
 import itertools
 import os
 import threading
+from pathlib import Path
 
 MIB = 1 << 20
 
 
 def lane_bytes(rig):
-    total, stores = 0, (rig.home / "store", rig.home / "log")
-    for path in itertools.chain(*(store.glob("*/*/log*/*/*") for store in stores)):
+    total, in_fast_log = 0, filter(Path.is_file, (rig.home / "log").rglob("*"))
+    for path in itertools.chain((rig.home / "store").glob("*/*/log*/*/*"), in_fast_log):
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_size
     return total
