@@ -23,7 +23,7 @@
 | The last request alone | A `chdir`, or a call that the kernel refuses, ends at a GETATTR like any other. |
 | End at any lookup that finds nothing | An `open` with `O_CREAT` can look the same name up again. |
 
-**What is left.** Two `chdir` calls with the same registers and path, within 2 s, still pass for one. The mirror keeps its own two lists of the threads that it has turned back for a late receipt, and a contest its own. The rules that turn a call back because it holds a lock do so in a second try too, since it would otherwise wait for ever.
+**What is left.** Two `chdir` calls with the same registers and path, within 2 s, [still pass for one](bugs/repeated-chdir-leaves-a-descriptors-path-behind.md). The mirror keeps its own two lists of the threads that it has turned back for a late receipt, and a contest its own. The rules that turn a call back because it holds a lock do so in a second try too, since it would otherwise wait for ever.
 
 **The cost** is a look at the caller for each `ESTALE`, and one more for each question about a thread that has a record. Any other request makes one lookup in a map. It was not timed.
 
