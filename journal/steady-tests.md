@@ -29,6 +29,10 @@ It took 1,046 s, and three of its tests failed.
 | The simulator's `waiters_for_one_key_are_served_in_turn` | A trial of marks for appends, which was taken out again. |
 | `wal-transfers-survive-stalls` | [It forked a database that had `synchronous = off`](sqlite-wal.md). SQLite promises nothing then after a loss of power, and a fork is one. A second reader finds the new case as strict for every promise, with a narrower load. |
 
+## The full run at aee1b87c
+
+`forks_that_ask_at_once_fetch_their_template_once` failed, by [a race in the disk cache](bugs/forks-fill-one-slot-of-the-cache.md).
+
 ## The repeats
 
 At ae99cf92 we repeated 224 cases by CI's schedule, on 8 to 17 cores of a busy machine. They were those since 8ceece68 that the recovered work has, those of merges, and those that got the new waits. **All 3,336 runs held, 14 to 17 of each**, which is short of the 20 that we ask for.

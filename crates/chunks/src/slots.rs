@@ -2,7 +2,7 @@
 //!
 //! A span's name picks a set, and the set's tags say what its slots hold. So there is no index to
 //! load, the size is bounded by construction, and any number of mounts and volumes can share the
-//! file without locks: what a crash or a race has torn fails the checksum in its tag.
+//! file and read it without locks: what a crash or a race has torn fails the checksum in its tag.
 //!
 //! The file is every set's tags, then every set's first slot, then every second slot, and so on.
 //! Consecutive spans go to consecutive sets, and so tend to lie together.
@@ -155,6 +155,10 @@ impl SlotFile {
         };
         // No two of them may choose in one set.
         for spans in spans.chunks(SPANS_PER_WRITE_MAX.min(self.sets as usize)) {
+            let first = self.set_of(&scope, spans[0].0);
+            let end = first + spans.len() as u64;
+            let sets = if end <= self.sets { first..end } else { 0..self.sets };
+            let _turn = Turn::wait_for_sets(self.file.clone(), sets);
             let choices = Vec::from_iter(spans.iter().filter_map(choose));
             for run in
                 choices.chunk_by(|one, next| one.offset + one.bytes.len() as u64 == next.offset)
@@ -190,9 +194,13 @@ impl SlotFile {
         Ok(free >= reserve(total, self.file.metadata()?.blocks() * 512, bytes_max))
     }
 
+    fn set_of(&self, scope: &Scope, span: Span) -> u64 {
+        digest((scope.name, span.object)).wrapping_add(span.index) % self.sets
+    }
+
     /// The set that `span` belongs in, and its name, which begins with its key.
     fn find(&self, scope: &Scope, span: Span, pace: Pace) -> (Set, [u8; 32]) {
-        let number = digest((scope.name, span.object)).wrapping_add(span.index) % self.sets;
+        let number = self.set_of(scope, span);
         let stored = &mut [[[0; 8]; 4]; WAYS_MAX][..self.ways];
         self.fill(stored.as_flattened_mut().as_flattened_mut(), self.tag_offset(number, 0), pace);
         let tags = stored.iter().map(|words| {
