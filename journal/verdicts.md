@@ -104,3 +104,14 @@ The new proof is sound. The case can hold only if the reader refuses every crash
 The third would allow at most 50 changes a second in one directory, where a workspace makes about 2,000 in all. But that is a price, and no limit: a lone writer can tell that it has no second copy, and the standard then asks it to be slow.
 
 We would not pay that price. The rename was never synced, so none of the five promises is broken, and a8b8603e said that such a reader does not see "what a stalled mount has yet to store".
+
+## Verdicts that were withdrawn
+
+An independent hunt through e47d27c6 checked the labels above, and these are open bugs again.
+
+| Case | Why |
+| --- | --- |
+| `old-end-on-a-cut-off-mount` | The proof needs `FIONREAD`, which is stale there whatever is done. A larger size would keep a copy from ending short. |
+| `unannounced-late-commit-is-overtaken` | The proof predates the marks. Other mounts now know of a suspended mapper, and their reads could wait for it. |
+| `stale-pages-without-a-sentinel` | It stands for signals to both processes. But the usual trigger is a freeze of one cgroup, which the sentinel could have left. |
+| `killed-rings-write-is-cut-short`, `killed-aio-append-behind-a-small-one-is-cut-short` | A disk does the same, but Tarn promises that a write is never saved in part. |

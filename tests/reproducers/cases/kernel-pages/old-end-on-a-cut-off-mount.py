@@ -1,7 +1,8 @@
 """On a mount that is cut off, io_uring and sendfile find nothing at a file's old end after another mount's close, where a plain read waits and finds more.
 
-The kernel answers them from its own size, with no request. A larger size would make them ask, but FIONREAD reports that size as it is, and the
-mount cannot know the true one. So no size is right for all three (journal/bugs/stale-pages-after-stall.md).
+Kind: wrong-answer
+Cause: the kernel answers them from its own size, with no request (journal/bugs/stale-pages-after-stall.md).
+Fix: a larger size would make them ask. FIONREAD reports that size as it is, so it would stay wrong.
 """
 import ctypes
 import fcntl

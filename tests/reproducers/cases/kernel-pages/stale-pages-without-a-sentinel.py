@@ -1,6 +1,8 @@
 """If a daemon is paused or killed together with its sentinel, as with its container, a mapping outside goes on giving a file's old bytes.
 
-The kernel's pages have no term, so only a running process can drop them (journal/bugs/stale-pages-after-daemon-ends.md).
+Kind: wrong-answer
+Cause: the kernel's pages have no term, so only a running process can drop them (journal/bugs/stale-pages-after-daemon-ends.md).
+Fix: none for signals to both. One freeze or kill of a cgroup would spare a sentinel that is in another.
 """
 import mmap
 import os

@@ -1,6 +1,9 @@
 """If a mount cannot reach the steward when a closed file is unmapped, `munmap` returns and another mount reads the old bytes.
 
-That mount can commit nothing, and `munmap` can report no error. The control is not cut off.
+Kind: wrong-answer
+Cause: that mount can commit nothing, and `munmap` can report no error.
+Fix: have other mounts' reads wait for a suspended mapper, as their writes do.
+The control is not cut off.
 """
 from late_mappings import SIZE, first_byte, store
 

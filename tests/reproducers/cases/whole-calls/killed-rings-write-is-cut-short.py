@@ -1,5 +1,6 @@
 """A program that is killed during a large write through io_uring leaves the start of it, as it does on a local disk.
 
+Kind: lost-data
 Cause: a ring's entry may have been used again, so nothing shows how long the call is. To refuse it would break Node (journal/what-a-queue-hides.md).
 Control: the same on the local disk, which must cut it short too.
 """
