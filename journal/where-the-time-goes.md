@@ -6,6 +6,10 @@ This is the table to read before choosing what to speed up. Make it again after 
 
 [Cheaper requests](cheaper-requests.md) have since changed the round on five mounts, and that entry says what is left of it.
 
+## On 25 machines
+
+**The question.** One machine shows hardly a tail. On separate ones, how much of the wait from the half to the last is Tarn's, and how much would those machines have with a local disk? What do the other workers wait for? Only 25 machines can say, with one more for the store. The same goes for the uneven load and for packed workers, which need a second store.
+
 ## With cheaper requests
 
 This is of 1ebe74d0, in turn with 8ceece68, on the machine and with the limit that are described [below](#before-those). The rounds were cold, with no fault, and every answer was right. The older benchmark runs its tools as root, and the newer as an ordinary user.

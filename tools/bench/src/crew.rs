@@ -64,6 +64,11 @@ impl Crew {
         (self.host..count).step_by(self.hosts)
     }
 
+    /// Whether no worker with a lower index is on the same host.
+    pub(crate) fn is_first_on_host(&self, worker: usize) -> bool {
+        worker < self.hosts
+    }
+
     /// Joins a meeting with one member on each host.
     pub(crate) fn meet_hosts(&self, name: &str) -> Result<Meeting> {
         self.meet(name, self.host, self.hosts)

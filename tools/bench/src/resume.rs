@@ -1,21 +1,26 @@
 //! The main job: resume a paused workspace on cold mounts, and finish a round of work in it.
 
 mod activity;
+mod breakdown;
+mod clock;
+mod fault;
 mod gated;
+mod post;
 mod round;
 mod saved;
 mod session;
 
 use std::ops::Add;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
-use self::activity::Activity;
+use self::clock::Phase;
+use self::fault::Fault;
 pub(crate) use self::gated::{Agent, serve};
 pub(crate) use self::round::{Round, Worker};
 pub(crate) use self::saved::{Saved, Step};
 use self::session::{Session, Timings};
-use crate::figures::{Column, percentile};
+use crate::figures::Column;
 use crate::parallel;
 use crate::testbed::{Target, Testbed, Traffic, Volume};
 use crate::workspace::git;
@@ -42,6 +47,9 @@ pub(crate) struct Options {
     /// given the resume's number, the worker's, the step's name, the mount point and the daemon's pid.
     #[arg(long, value_name = "COMMAND")]
     meanwhile: Option<String>,
+    /// Strike one worker's daemon in each cold round. The worker, the step and the moment follow from the seed.
+    #[arg(long)]
+    fault: Option<Fault>,
     #[command(flatten)]
     job: Job,
 }
@@ -58,7 +66,7 @@ pub(crate) struct Job {
     /// Pause after the cold round, without the warm one. A p99 then takes half as long to measure.
     #[arg(long)]
     cold_only: bool,
-    /// Also show when the workers finished each phase of the cold round, and what their tools waited for.
+    /// Also show when the workers finished each phase of the cold round, what their tools waited for, and single requests.
     // It is off because its sampler takes about a core. See `journal/where-the-time-goes.md`.
     #[arg(long)]
     breakdown: bool,
@@ -75,16 +83,28 @@ impl Job {
 }
 
 pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
+    let uses_all_hosts = options.mounts.iter().all(|&mounts| mounts >= testbed.crew.hosts);
+    ensure!(
+        uses_all_hosts || !testbed.targets.contains(&Target::Disk),
+        "on a local disk, every host needs a worker: give no --mounts below --hosts"
+    );
     let mut hosts = testbed.crew.meet_hosts("resume")?;
-    let mut volumes = Vec::new();
-    if testbed.crew.leads() {
-        volumes = parallel::all(&testbed.targets, |&&target| {
-            eprintln!("{}: importing the workspace and using it once", target.name());
-            let lanes = vec![target; options.side_by_side];
-            parallel::map(&lanes, 8, |_| used_volume(testbed, target, options.job))
-        })?;
+    let own = parallel::all(&testbed.targets, |&&target| {
+        if !testbed.crew.leads() && target != Target::Disk {
+            return Ok(Vec::new());
+        }
+        eprintln!("{}: importing the workspace and using it once", target.name());
+        let lanes = vec![target; options.side_by_side];
+        parallel::map(&lanes, 8, |_| used_volume(testbed, target, options.job))
+    })?;
+    let mut volumes = hosts.gather(&own)?.swap_remove(0);
+    // Each host has a local disk of its own, which goes by the name of the first host's.
+    for (volumes, own) in volumes.iter_mut().zip(own) {
+        for (volume, mut own) in volumes.iter_mut().zip(own) {
+            own.name = volume.name.clone();
+            *volume = own;
+        }
     }
-    let mut volumes = hosts.gather(&volumes)?.swap_remove(0);
 
     eprintln!("the resumes begin");
     let mut resumes_so_far = vec![0; options.side_by_side];
@@ -104,12 +124,19 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
                         number: n,
                         job: options.job,
                         meanwhile: options.meanwhile.as_deref(),
+                        fault: options.fault,
                     };
                     let what = format!("{} on {mounts}, resume {n}", volume.target.name());
                     if let Some(timings) = session.run().context(what)? {
                         record(testbed, volume.target, mounts, &timings);
                         if options.job.breakdown {
-                            record_breakdown(testbed, volume.target, mounts, &timings.cold);
+                            breakdown::record_phases(testbed, volume.target, mounts, &timings.cold);
+                            breakdown::record_requests(
+                                testbed,
+                                volume.target,
+                                mounts,
+                                &timings.requests,
+                            );
                         }
                     }
                     Ok(())
@@ -125,7 +152,15 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
 /// Imports the workspace, works in it for a round on one mount, and pauses it.
 pub(crate) fn used_volume(testbed: &Testbed, target: Target, job: Job) -> Result<Volume> {
     let volume = settled_volume(testbed, target)?;
-    let session = Session { testbed, volume: &volume, mounts: 1, number: 0, job, meanwhile: None };
+    let session = Session {
+        testbed,
+        volume: &volume,
+        mounts: 1,
+        number: 0,
+        job,
+        meanwhile: None,
+        fault: None,
+    };
     session.work(0).with_context(|| format!("{}, first use", target.name()))?;
     Ok(volume)
 }
@@ -141,7 +176,7 @@ pub(crate) fn settled_volume(testbed: &Testbed, target: Target) -> Result<Volume
     Ok(volume)
 }
 
-fn total(phases: &[session::Phase], leaving_out: &str) -> f64 {
+fn total(phases: &[Phase], leaving_out: &str) -> f64 {
     phases.iter().filter(|phase| phase.name != leaving_out).map(|phase| phase.seconds).sum()
 }
 
@@ -166,7 +201,7 @@ fn record(testbed: &Testbed, target: Target, mounts: usize, timings: &Timings) {
     }
 }
 
-fn record_round(column: &Column, phases: &[session::Phase]) {
+fn record_round(column: &Column, phases: &[Phase]) {
     for phase in phases {
         column.add(phase.name, "s", phase.seconds);
         if let Some(traffic) = phase.traffic {
@@ -180,21 +215,5 @@ fn record_round(column: &Column, phases: &[session::Phase]) {
     column.add("total without link", "s", total(phases, "link"));
     if let Some(traffic) = phases.iter().filter_map(|phase| phase.traffic).reduce(Traffic::add) {
         traffic.report(column, "");
-    }
-}
-
-fn record_breakdown(testbed: &Testbed, target: Target, mounts: usize, phases: &[session::Phase]) {
-    for phase in phases {
-        let column = testbed.figures.column(&format!("{} on {mounts}", phase.name), target.name());
-        for (row, percent) in [("half done", 50), ("90% done", 90), ("all done", 100)] {
-            column.add(row, "s", percentile(&phase.finishes, percent));
-        }
-        column.add("the last worker", "", phase.last as f64);
-        column.add("the machine's processor time", "s", phase.cpu_seconds);
-        phase.traffic.inspect(|traffic| traffic.report(&column, ""));
-        for (activity, row) in Activity::ALL {
-            let count = phase.activities.iter().filter(|it| **it == activity).count();
-            column.add(row, "%", 100.0 * count as f64 / phase.activities.len().max(1) as f64);
-        }
     }
 }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::agent::WorkersAgent;
 pub(crate) use self::bridge::Worker;
-pub(crate) use self::mount::Mount;
+pub(crate) use self::mount::{Bucket, Mount};
 pub(crate) use self::raw_put::RawPut;
 pub(crate) use self::raw_rates::raw_rates;
 pub(crate) use self::store::{Store, Traffic};

@@ -51,7 +51,7 @@ impl Worker {
 /// One worker's part in a round, with all that can be worked out before the clock starts.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Round {
-    worker: Worker,
+    pub(super) worker: Worker,
     number: usize,
     /// How many commits the session makes after this round's.
     commits_after: usize,
@@ -179,6 +179,40 @@ impl Round {
             git(root, &["commit", "--all", &format!("--message=round {}", self.number)])?;
         }
         Ok(())
+    }
+
+    /// Does on one host's own disk what other hosts have done of a step. This must be a whole round.
+    pub(super) fn catch_up(
+        &self,
+        (name, step): (&str, Step),
+        root: &Path,
+        has_editor: bool,
+    ) -> Result<()> {
+        match name {
+            "compile" => make(root, &self.objects).map(drop),
+            "link" => make(root, &self.executables).map(drop),
+            _ if has_editor || name == "test" => Ok(()),
+            _ => step(self, root),
+        }
+    }
+
+    /// Removes what a killed worker may have left half made of a step. Tells whether it got to the end.
+    pub(super) fn salvage(&self, step: &str, root: &Path) -> Result<bool> {
+        let locks = ["index", "HEAD", "refs/heads/main"].map(|name| format!(".git/{name}.lock"));
+        let headers = self.objects.iter().map(|object| object.replace(".o", ".d"));
+        let doubtful = match step {
+            "compile" => self.objects.iter().cloned().chain(headers).collect(),
+            "link" => self.executables.clone(),
+            "status" | "commit" => locks.to_vec(),
+            _ => Vec::new(),
+        };
+        output(Command::new("rm").arg("-f").args(doubtful).current_dir(root))?;
+        let newest = || git(root, &["log", "-1", "--format=%s"]);
+        let has_committed = step == "commit" && newest()? == format!("round {}\n", self.number);
+        if has_committed {
+            git(root, &["reset", "--quiet"])?;
+        }
+        Ok(has_committed)
     }
 
     /// Checks from the last worker that the commit holds just the edits, and follows the one before.

@@ -1,20 +1,18 @@
 //! One resume, from the first mount command to the last unmount, with its workers kept in step.
 
-use std::process::{Child, Command};
-use std::time::Instant;
+use std::process::Child;
+use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 
-use super::activity::{Activity, Sampler};
-use super::gated::Agent;
+use super::clock::{Clock, Phase};
+use super::fault::{Fault, Strike};
+use super::post::Post;
 use super::round::{Round, Step, Worker};
 use super::saved::Saved;
 use super::{Job, total};
-use crate::crew::Meeting;
-use crate::figures::percentile;
 use crate::parallel;
-use crate::process::machine_cpu_seconds;
-use crate::testbed::{Mount, Target, Testbed, Traffic, Volume};
+use crate::testbed::{Bucket, Target, Testbed, Volume};
 
 pub(super) struct Session<'a> {
     pub(super) testbed: &'a Testbed,
@@ -25,6 +23,7 @@ pub(super) struct Session<'a> {
     pub(super) job: Job,
     /// The command that runs beside each step of the cold round.
     pub(super) meanwhile: Option<&'a str>,
+    pub(super) fault: Option<Fault>,
 }
 
 pub(super) struct Timings {
@@ -34,21 +33,8 @@ pub(super) struct Timings {
     pub(super) mount_seconds: Vec<f64>,
     /// The processor time of all daemons together, in the cold round and in the warm one.
     pub(super) cpu_seconds: Option<[f64; 2]>,
-}
-
-/// The wait for the slowest worker, and the traffic of them all.
-pub(super) struct Phase {
-    pub(super) name: &'static str,
-    pub(super) seconds: f64,
-    /// The whole machine's.
-    pub(super) cpu_seconds: f64,
-    pub(super) traffic: Option<Traffic>,
-    /// The seconds of each worker that had work, in ascending order.
-    pub(super) finishes: Vec<f64>,
-    /// Which worker finished last.
-    pub(super) last: usize,
-    /// What this host's tools were seen doing until 90% of those workers had finished.
-    pub(super) activities: Vec<Activity>,
+    /// Of all the mounts in the cold round, under `--breakdown`.
+    pub(super) requests: Vec<Bucket>,
 }
 
 impl Session<'_> {
@@ -63,132 +49,150 @@ impl Session<'_> {
 
     /// Runs one worker on this host, whichever that is.
     pub(super) fn work(&self, index: usize) -> Result<Timings> {
-        let name = format!("{}/{}", self.volume.name, self.number);
-        let meeting = self.testbed.crew.meet(&name, index, self.mounts)?;
-        let mut clock = Clock { session: self, meeting, keeps_count: index == 0, counted: None };
-        let worker = Worker { index, of: self.mounts };
-        let round = |half: usize| Round::new(self.testbed, worker, self.job, self.number, half);
-        let rounds = (0..self.job.rounds_in(self.number)).map(round).collect::<Result<Vec<_>>>()?;
-
-        clock.restart_count()?;
-        let ((mount, mut agent), mounting) = clock.time("mount", true, || {
-            let mount = self.testbed.mount_worker(self.volume, index)?;
-            let is_gated = self.volume.target.is_gated();
-            let agent = is_gated.then(|| Agent::start(self.testbed, &mount.root)).transpose()?;
-            Ok((mount, agent))
-        })?;
-        let (root, user) = (mount.root.clone(), self.testbed.user);
-        let mut beside = Vec::new();
-        let mut play = |round: &Round, meanwhile: Option<&str>| -> Result<Vec<Phase>> {
-            let is_batched = self.volume.target == Target::Batch;
-            let is_delegated = is_batched || agent.is_some();
-            let saved = is_delegated.then(|| Saved::new(self.testbed, round)).transpose()?;
-            let time = |&(name, step): &(_, Step)| {
-                let perform = || {
-                    if let Some(command) = meanwhile {
-                        beside.push(self.start_beside(command, index, name, &mount)?);
-                    }
-                    let Some(saved) = &saved else { return user.act(|| step(round, &root)) };
-                    match &mut agent {
-                        _ if !round.has_work_in(name) => Ok(()),
-                        Some(agent) => agent.perform(&saved.step(name, &root)),
-                        None => saved.step(name, &root).perform_in_batch(self.testbed),
-                    }
-                };
-                Ok(clock.time(name, round.has_work_in(name), perform)?.1)
-            };
-            Round::STEPS.iter().map(time).collect()
+        let Self { testbed, volume, mounts, number, job, .. } = *self;
+        let parts = (0..job.rounds_in(number)).map(|half| Part::new(self, index, half));
+        let parts = parts.collect::<Result<Vec<_>>>()?;
+        let meeting = testbed.crew.meet(&format!("{}/{number}", volume.name), index, mounts)?;
+        let mut clock = Clock::start(testbed, volume, meeting, index, job.breakdown)?;
+        let mut player = Player {
+            session: self,
+            index,
+            post: None,
+            dead: None,
+            beside: Vec::new(),
+            striker: None,
         };
-        let cold = Vec::from_iter(
-            [mounting].into_iter().chain(play(&rounds[0], self.meanwhile).context("cold round")?),
-        );
-        let cpu_when_warm = mount.cpu_seconds()?;
-        if index == 0 && self.number > 0 {
-            let Self { volume, mounts, number, .. } = self;
+
+        let cold = player.play_cold(&mut clock, &parts[0]).context("cold round")?;
+        let cpu_when_warm = player.post()?.mount.cpu_seconds()?;
+        let requests = player.post()?.mount.request_times()?;
+        if index == 0 && number > 0 {
             let (target, seconds) = (volume.target.name(), total(&cold, ""));
             eprintln!("{target} on {mounts}, resume {number}: cold round, {seconds:.2} s");
         }
-        let warm =
-            rounds.get(1).map(|round| play(round, None)).transpose().context("warm round")?;
+        let warm = parts.get(1).map(|part| player.play(&mut clock, part, None, None));
+        let warm = warm.transpose().context("warm round")?;
+        let Player { post, beside, .. } = player;
+        let post = post.expect("it was taken after the cold round");
         for mut command in beside {
             ensure!(command.wait()?.success(), "the command of --meanwhile failed");
         }
-        let cpu = cpu_when_warm.zip(mount.cpu_seconds()?).map(|(cold, both)| [cold, both - cold]);
+        let cpu = cpu_when_warm.zip(post.mount.cpu_seconds()?);
+        let cpu = cpu.map(|(cold, both)| [cold, both - cold]);
 
-        agent.map(Agent::finish).transpose()?;
-        clock.time("audit", true, || {
-            user.act(|| rounds.iter().rev().try_for_each(|round| round.audit(&root)))
-        })?;
+        let mount = post.leave()?;
+        let (root, mut parts) = (&mount.root, parts.iter().rev());
+        let audit = || parts.clone().try_for_each(|part| part.round.audit(root));
+        clock.time("audit", true, || testbed.user.act(audit))?;
         clock.time("tidy", true, || {
-            rounds.iter().rev().try_for_each(|round| round.uninstall(&root))
+            parts.try_for_each(|part| part.whole.as_ref().unwrap_or(&part.round).uninstall(root))
         })?;
         let mount_seconds = clock.meeting.gather(&mount.took.as_secs_f64())?;
+        let requests = clock.meeting.gather(&requests)?.into_iter().flatten().collect();
         let cpu_seconds = clock.meeting.gather(&cpu)?.into_iter().flatten();
         let cpu_seconds = cpu_seconds.reduce(|sum, one| [sum[0] + one[0], sum[1] + one[1]]);
         let ((), pause) = clock.time("pause", true, || mount.unmount())?;
-        Ok(Timings { cold, warm, pause, mount_seconds, cpu_seconds })
-    }
-
-    fn start_beside(
-        &self,
-        command: &str,
-        worker: usize,
-        step: &str,
-        mount: &Mount,
-    ) -> Result<Child> {
-        let daemon = mount.daemon.as_ref().context("--meanwhile needs a target with a daemon")?;
-        let mut shell = Command::new("sh");
-        shell.args([
-            "-c",
-            command,
-            "meanwhile",
-            &self.number.to_string(),
-            &worker.to_string(),
-            step,
-        ]);
-        Ok(shell.arg(&mount.root).arg(daemon.pid().to_string()).spawn()?)
+        Ok(Timings { cold, warm, pause, mount_seconds, cpu_seconds, requests })
     }
 }
 
-struct Clock<'a> {
+/// What one worker does in one round.
+struct Part {
+    round: Round,
+    saved: Saved,
+    /// Everybody's work, if this worker is to bring its host's own disk up to date after each step.
+    whole: Option<Round>,
+}
+
+impl Part {
+    fn new(session: &Session, index: usize, half: usize) -> Result<Self> {
+        let Session { testbed, volume, mounts, number, job, .. } = *session;
+        let round = |index, of| Round::new(testbed, Worker { index, of }, job, number, half);
+        let is_apart = volume.target == Target::Disk && testbed.crew.hosts.min(mounts) > 1;
+        let whole = (is_apart && testbed.crew.is_first_on_host(index)).then(|| round(0, 1));
+        let round = round(index, mounts)?;
+        Ok(Self { saved: Saved::new(testbed, &round)?, round, whole: whole.transpose()? })
+    }
+}
+
+/// One worker, through whatever strikes it.
+struct Player<'a> {
     session: &'a Session<'a>,
-    meeting: Meeting,
-    keeps_count: bool,
-    counted: Option<Traffic>,
+    index: usize,
+    /// It has none before it first mounts, nor after a kill until it is needed again.
+    post: Option<Post<'a>>,
+    /// What a kill has left, which is cleared away only when the clock has stopped.
+    dead: Option<Post<'a>>,
+    beside: Vec<Child>,
+    striker: Option<JoinHandle<Result<()>>>,
 }
 
-impl Clock<'_> {
-    fn time<T>(
-        &mut self,
-        name: &'static str,
-        has_work: bool,
-        work: impl FnOnce() -> Result<T>,
-    ) -> Result<(T, Phase)> {
-        // The first barrier absorbs any untimed work. Nobody passes the second before worker 0 has
-        // started its clock, however late that thread is scheduled.
-        self.meeting.wait()?;
-        let cpu_so_far = || if self.keeps_count { machine_cpu_seconds() } else { Ok(0.0) };
-        let sampler = (self.keeps_count && self.session.job.breakdown).then(Sampler::start);
-        let (cpu_before, start) = (cpu_so_far()?, Instant::now());
-        self.meeting.wait()?;
-        let result = work().context(name)?;
-        let all = self.meeting.gather(&has_work.then(|| start.elapsed().as_secs_f64()))?;
-        let seconds = start.elapsed().as_secs_f64();
-        let cpu_seconds = cpu_so_far()? - cpu_before;
-        let mut finishes = Vec::from_iter(all.iter().flatten().copied());
-        finishes.sort_by(f64::total_cmp);
-        let last = all.iter().position(|it| it.as_ref() == finishes.last()).unwrap_or(0);
-        let activities = sampler.map(|it| it.stop(percentile(&finishes, 90))).unwrap_or_default();
-        let traffic = self.restart_count()?;
-        Ok((result, Phase { name, seconds, cpu_seconds, traffic, finishes, last, activities }))
+impl<'a> Player<'a> {
+    fn post(&mut self) -> Result<&mut Post<'a>> {
+        let Session { testbed, volume, job, .. } = *self.session;
+        let take = || Post::take(testbed, volume, self.index, job.breakdown);
+        let post = self.post.take().map_or_else(take, Ok)?;
+        Ok(self.post.insert(post))
     }
 
-    /// Returns the traffic since the last call, so that no request falls between two phases.
-    fn restart_count(&mut self) -> Result<Option<Traffic>> {
-        let earlier = self.counted;
-        if self.keeps_count {
-            self.counted = self.session.testbed.traffic(self.session.volume)?;
+    fn play_cold(&mut self, clock: &mut Clock, part: &Part) -> Result<Vec<Phase>> {
+        let Session { testbed, number, meanwhile, fault, .. } = *self.session;
+        let seed = testbed.workspace.seed;
+        let strike = fault.and_then(|fault| Strike::draw(fault, seed, number, &part.round));
+        let mut phases = vec![clock.time("mount", true, || self.post().map(drop))?.1];
+        phases.extend(self.play(clock, part, meanwhile, strike.as_ref())?);
+        if let Some(striker) = self.striker.take() {
+            striker.join().expect("the striker does not panic")?;
         }
-        Ok(self.counted.zip(earlier).map(|(now, earlier)| now - earlier))
+        Ok(phases)
+    }
+
+    fn play(
+        &mut self,
+        clock: &mut Clock,
+        part: &Part,
+        meanwhile: Option<&str>,
+        strike: Option<&Strike>,
+    ) -> Result<Vec<Phase>> {
+        let (testbed, number) = (self.session.testbed, self.session.number.to_string());
+        let time = |step @ (name, _): (&'static str, Step)| {
+            let has_work = part.round.has_work_in(name);
+            let ((), phase) = clock.time(name, has_work, || {
+                if let Some(command) = meanwhile {
+                    let index = self.index.to_string();
+                    let child = self.post()?.start_beside(command, [&number, &index, name])?;
+                    self.beside.push(child);
+                }
+                match strike.filter(|strike| strike.step == name) {
+                    Some(strike) => self.perform_struck(part, step, strike),
+                    None if has_work => self.post()?.perform(&part.round, &part.saved, step),
+                    None => Ok(()),
+                }
+            })?;
+            if let Some(whole) = &part.whole {
+                let root = &self.post()?.mount.root;
+                testbed.user.act(|| whole.catch_up(step, root, testbed.crew.leads()))?;
+            }
+            Ok(phase)
+        };
+        Round::STEPS.into_iter().map(time).collect()
+    }
+
+    fn perform_struck(&mut self, part: &Part, step: (&str, Step), strike: &Strike) -> Result<()> {
+        let Session { testbed, number, .. } = *self.session;
+        eprintln!("resume {number}: worker {} is struck in the step `{}`", self.index, step.0);
+        let (Part { round, saved, .. }, post) = (part, self.post()?);
+        let (outcome, striker) = strike.during(post.daemon()?, || post.perform(round, saved, step));
+        self.striker = Some(striker);
+        if strike.fault == Fault::Pause {
+            return outcome;
+        }
+        self.dead = self.post.take();
+        if outcome.is_ok() {
+            return Ok(());
+        }
+        let post = self.post()?;
+        let is_done = testbed.user.act(|| round.salvage(step.0, &post.mount.root))?;
+        if is_done { Ok(()) } else { post.perform(round, saved, step).context("after a kill") }
     }
 }

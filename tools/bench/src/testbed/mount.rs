@@ -29,6 +29,25 @@ pub(crate) struct Mount {
     home: Option<PathBuf>,
 }
 
+/// How many requests of one kind took at most so long.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct Bucket {
+    pub(crate) operation: String,
+    pub(crate) limit_us: u64,
+    pub(crate) count: u64,
+}
+
+impl Bucket {
+    fn parse(line: &str) -> Option<Self> {
+        let label = |name| line.split_once(&format!("{name}=\""))?.1.split('"').next();
+        Some(Self {
+            operation: label("operation")?.into(),
+            limit_us: (label("le")?.parse::<f64>().ok()? * 1e6).round() as u64,
+            count: line.rsplit(' ').next()?.parse().ok()?,
+        })
+    }
+}
+
 impl Testbed {
     pub(crate) fn mount(&self, volume: &Volume) -> Result<Mount> {
         match volume.target {
@@ -55,6 +74,10 @@ impl Testbed {
         {
             return self.mount_tarn(volume, home, &[]);
         }
+        self.mount_with_metrics(volume, home)
+    }
+
+    fn mount_with_metrics(&self, volume: &Volume, home: PathBuf) -> Result<Mount> {
         // Few other sockets use this loopback address, so the port stays free.
         let address = TcpListener::bind("127.0.84.1:0")?.local_addr()?;
         let mut mount = self.mount_tarn(volume, home, &[format!("--metrics-listen={address}")])?;
@@ -82,12 +105,24 @@ impl Testbed {
 
     /// The same as `mount`, for one worker of several. Under `--watch`, the first gets a watcher.
     pub(crate) fn mount_worker(&self, volume: &Volume, index: usize) -> Result<Mount> {
-        let mut mount = match volume.target {
-            target if target.is_tarn() && self.options.same_paths => {
-                let home = self.scratch.join(format!("mount-{}-{index}", volume.name));
-                self.mount_tarn(volume, home, &[])?
-            }
-            _ => self.mount(volume)?,
+        self.mount_metered(volume, index, false)
+    }
+
+    /// The same. One of Tarn's that `is_metered` can tell its [`Mount::request_times`].
+    pub(crate) fn mount_metered(
+        &self,
+        volume: &Volume,
+        index: usize,
+        is_metered: bool,
+    ) -> Result<Mount> {
+        let home = || match self.options.same_paths {
+            true => self.scratch.join(format!("mount-{}-{index}", volume.name)),
+            false => self.fresh_path("mount"),
+        };
+        let mut mount = match volume.target.is_tarn() {
+            true if is_metered => self.mount_with_metrics(volume, home())?,
+            true => self.mount_tarn(volume, home(), &[])?,
+            false => self.mount(volume)?,
         };
         if self.options.watch && index == 0 {
             let mut command = Command::new("inotifywait");
@@ -190,12 +225,25 @@ impl Mount {
 
     /// How many of the kernel's requests its daemon has answered, if it serves metrics.
     pub(crate) fn kernel_requests(&self) -> Result<Option<u64>> {
+        let Some(metrics) = self.scrape()? else { return Ok(None) };
+        let counts = metrics.lines().filter(|it| it.starts_with("tarn_operation_seconds_count"));
+        Ok(counts.map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum())
+    }
+
+    /// How long its daemon has taken over those requests, if it serves metrics.
+    pub(crate) fn request_times(&self) -> Result<Vec<Bucket>> {
+        let metrics = self.scrape()?.unwrap_or_default();
+        let lines = metrics.lines().filter(|it| it.starts_with("tarn_operation_seconds_bucket"));
+        lines
+            .map(|line| Bucket::parse(line).with_context(|| format!("unreadable: {line}")))
+            .collect()
+    }
+
+    fn scrape(&self) -> Result<Option<String>> {
         let Some(address) = self.metrics else { return Ok(None) };
         let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         let mut reply = agent.get(format!("http://{address}/metrics")).call()?;
-        let metrics = reply.body_mut().read_to_string()?;
-        let counts = metrics.lines().filter(|it| it.starts_with("tarn_operation_seconds_count"));
-        Ok(counts.map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum())
+        Ok(Some(reply.body_mut().read_to_string()?))
     }
 
     /// Unmounts them all at once.
