@@ -10,9 +10,11 @@ mod operations;
 mod plot;
 mod report;
 mod schedule;
+mod threads;
 mod worker;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -20,9 +22,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::generator::Generator;
 use self::history::History;
+use self::report::Host;
 use self::schedule::Rates;
 use self::worker::Worker;
-use crate::crew::Meeting;
+use crate::crew::{Crew, Meeting};
 use crate::machine::{self, Meter};
 use crate::mount_log::Log;
 use crate::parallel;
@@ -32,6 +35,8 @@ use crate::timeline::Timeline;
 
 /// How far the rates of two hosts' clocks may differ.
 const CLOCK_DRIFT_MAX: f64 = 200e-6;
+/// How often a host measures its round trip to the first.
+const ECHO_INTERVAL: Duration = Duration::from_millis(50);
 
 // The switches here vary the load, and gain only the answer to another question. They are off so
 // that a plain run gives the figures in `docs/benchmarks.md`. Turn one on to measure its case. See
@@ -181,14 +186,16 @@ fn run_once(
     if leads {
         eprintln!("the load begins");
     }
-    let histories = std::thread::scope(|scope| {
+    let (histories, echoes) = std::thread::scope(|scope| {
+        let echoes = scope.spawn(|| echoes(&testbed.crew, options, timeline));
         if let Some(mut raw_put) = raw_put {
             let running = move || timeline.now() < options.seconds;
             let times =
                 std::iter::from_fn(move || running().then(|| raw_put.milliseconds().ok())?);
             scope.spawn(|| column.extend("raw PUT, meanwhile", "ms", Vec::from_iter(times)));
         }
-        parallel::all(&workers, |worker| worker.work(timeline, load))
+        let histories = parallel::all(&workers, |worker| worker.work(timeline, load))?;
+        anyhow::Ok((histories, echoes.join().expect("a thread panicked")?))
     })?;
     let (usage, (upsets, _)) = (meter.stop()?, log.read());
     let (seconds, traffic) = (timeline.now(), testbed.traffic_since(&volume, traffic)?);
@@ -197,7 +204,7 @@ fn run_once(
         column.add(&format!("processor of the {name}"), "cores", (now - before) / seconds);
     }
     let everything = hosts.gather(&(histories, round_trip))?;
-    let machines = hosts.gather(&usage)?;
+    let machines = hosts.gather(&Host { usage, echoes })?;
     parallel::all(&workers, |worker| worker.detach())?;
     hosts.wait()?;
     if !leads {
@@ -213,7 +220,8 @@ fn run_once(
     column.add("suspensions on this host", "", upsets.suspensions as f64);
     report::each_mount(&column, options, &histories);
     report::costs(&column, options, &histories, traffic, seconds);
-    machine::report(&column, &machines);
+    machine::report(&column, machines.iter().map(|host| &host.usage));
+    report::notable_mounts(&column, options, &histories, &machines, seconds);
     if let Some(path) = &options.plot {
         plot::draw(path, options, &samples)?;
     }
@@ -224,6 +232,23 @@ fn run_once(
     let first = problems[..problems.len().min(10)].join("\n");
     ensure!(problems.is_empty(), "{} errors and wrong answers, first:\n{first}", problems.len());
     Ok(())
+}
+
+/// This host's round trips to the first while the load runs, in milliseconds. No daemon has a part in them.
+fn echoes(crew: &Crew, options: &Options, timeline: Timeline) -> Result<Vec<f64>> {
+    let mut times = Vec::new();
+    if crew.leads() {
+        return Ok(times);
+    }
+    let mut alone = crew.meet(&format!("echo{}", crew.host), 0, 1)?;
+    timeline.sleep_until(options.warm_up.min(options.seconds));
+    while timeline.now() < options.seconds {
+        let sent = timeline.now();
+        alone.wait()?;
+        times.push((timeline.now() - sent) * 1e3);
+        std::thread::sleep(ECHO_INTERVAL);
+    }
+    Ok(times)
 }
 
 fn prepare(testbed: &Testbed, options: &Options, target: Target) -> Result<Volume> {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::schedule::Kind;
+use super::threads::ThreadTimes;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct History {
@@ -15,6 +16,8 @@ pub(super) struct History {
     pub(super) files: Vec<Entry>,
     pub(super) directories: Vec<Entry>,
     pub(super) cpu_seconds: Option<f64>,
+    /// Its daemon's busiest of each name.
+    pub(super) threads: Vec<ThreadTimes>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

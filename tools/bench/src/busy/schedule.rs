@@ -27,6 +27,13 @@ pub(super) struct Rates {
     zipf: bool,
 }
 
+impl Rates {
+    /// Whether the last mount has more to do than the others.
+    pub(super) fn are_uneven(&self) -> bool {
+        self.zipf || self.hot_mount > 1.0
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Kind {
     Create,

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 
 use super::generator::{Orders, Remote};
 use super::history::History;
+use super::threads::Threads;
 use super::{Event, Options};
 use crate::process::{Daemon, output};
 use crate::testbed::{Mount, Target, Testbed, Volume};
@@ -75,13 +76,14 @@ impl<'a> Worker<'a> {
             Some(Event::Kill | Event::Leave) => active.end = event_time,
             Some(Event::Pause | Event::Cut | Event::Throttle) | None => {}
         }
-        let cpu_before = self.cpu_seconds();
+        let (cpu_before, threads_before) = (self.cpu_seconds(), self.threads());
         let mut history = thread::scope(|scope| {
             let harm = scope.spawn(|| self.suffer(timeline, event));
             let history = self.follow_schedule(timeline, load, active);
             harm.join().expect("a thread panicked").and(history)
         })?;
         history.cpu_seconds = self.cpu_seconds().zip(cpu_before).map(|(now, before)| now - before);
+        history.threads = self.threads().busiest_since(&threads_before);
         if event == Some(Event::Leave) {
             self.detach()?;
         }
@@ -149,6 +151,10 @@ impl<'a> Worker<'a> {
 
     fn cpu_seconds(&self) -> Option<f64> {
         self.with_daemon(Daemon::cpu_seconds)?.ok()
+    }
+
+    fn threads(&self) -> Threads {
+        self.with_daemon(|daemon| Threads::of(daemon.pid())).unwrap_or_default()
     }
 
     fn with_daemon<T>(&self, act: impl FnOnce(&Daemon) -> T) -> Option<T> {
