@@ -150,6 +150,12 @@ impl InodeAttributes {
     ) -> Result<()> {
         let (names, ino) = (&self.filesystem.names, self.nodes.ino(directory));
         if names.is_caught_up(ino) {
+            if is_on_path
+                && self.namespace.looks_ahead_everywhere()
+                && let Some(call) = Box::pin(thread.waiting_call()).await
+            {
+                Box::pin(self.namespace.prepare_change(thread, call, directory)).await;
+            }
             return Ok(());
         }
         let call = Box::pin(thread.waiting_call()).await;

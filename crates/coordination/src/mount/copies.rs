@@ -9,7 +9,7 @@ use tarn_format::BatchId;
 use tarn_host::Moment;
 
 use super::bursts::{Queue, Subject};
-use super::call_context::Party;
+use super::call_context::{CallerId, Party};
 use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::reversal::Reversal;
@@ -59,6 +59,7 @@ impl State {
             self.bursts.count(self.now, subject)
                 || self.bursts.is_crowded(self.now, Queue::of(&leases))
         });
+        tracing::trace!(caller = ?CallerId::current(), is_burst, is_answered, "copying a change");
         // Nobody outside a run has heard of its changes. They count as unanswered from now, so a cut can lose no more.
         let urge = if Party::current().is_member() { Urge::Group } else { Urge::Routine };
         if is_burst && is_answered && self.send_copies(urge) {

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::bursts::Subject;
+use super::call_context::CallerId;
 use super::doubt::is_told;
 use super::flights::Flight;
 use super::holdings::Tenure;
@@ -29,7 +30,7 @@ use crate::keeper::Keeper;
 use crate::lease::{Claim, Lease, Mode, Turn, overlap};
 use crate::message::ToSteward;
 use crate::news::News;
-use crate::timing::{COMPLAINT, MOMENT, PIN};
+use crate::timing::{COMPLAINT, MOMENT, PIN, RECENT};
 
 /// Writers wait while this much is not yet durable, which bounds memory.
 const UNDURABLE_BYTES_MAX: usize = 24 << 20;
@@ -138,6 +139,12 @@ impl Mount {
     pub fn has_lease_on(&self, range: &KeyRange) -> bool {
         let state = self.shared.state.read();
         state.session.as_ref().is_some_and(|it| it.holdings.covers(range, Mode::Shared))
+    }
+
+    /// Whether its changes have lately had to ask for their leases. Those of a mount that works by itself do not.
+    pub fn has_rivals(&self) -> bool {
+        let asked_at = self.shared.state.read().asked_to_write_at;
+        asked_at.is_some_and(|at| self.shared.setup.host.now() - at < RECENT)
     }
 
     /// Decides whether a read that failed is worth trying again from the start. It is if the
@@ -556,6 +563,14 @@ impl State {
         };
         let continues =
             pinned().next().is_some() && pins.len() < PINS_MAX && !leases.iter().any(upgrades);
+        if leases.iter().any(|lease| lease.mode == Mode::Exclusive && lacks(lease)) {
+            self.asked_to_write_at = Some(self.now);
+        }
+        tracing::trace!(
+            caller = ?CallerId::current(),
+            lacking = ?Vec::from_iter(leases.iter().filter(|it| lacks(it))),
+            "asking for leases"
+        );
         if continues {
             leases.retain(lacks);
         }

@@ -152,6 +152,8 @@ pub(super) struct State {
     /// When a transaction last ran.
     pub(super) used_at: Moment,
     pub(super) requests_made: u64,
+    /// When it last had to ask for an exclusive lease.
+    pub(super) asked_to_write_at: Option<Moment>,
     pub(super) recalls_received: u64,
     pub(super) ticker_wakes_at: Moment,
     /// Dropping a sender wakes whoever watches its key.
@@ -253,6 +255,7 @@ impl State {
             used_at: now,
             liveness: Arc::new(Mutex::new(Liveness::new(now))),
             requests_made: 0,
+            asked_to_write_at: None,
             recalls_received: 0,
             ticker_wakes_at: now,
             watches: BTreeMap::new(),

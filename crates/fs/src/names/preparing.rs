@@ -21,6 +21,11 @@ impl Drop for Turn<'_> {
 }
 
 impl Names {
+    /// Whether a change is likely to lack its leases, even where this mount has shared ones.
+    pub fn may_lack_leases(&self) -> bool {
+        self.context.mount.has_rivals()
+    }
+
     /// Takes the leases for making `name` or, if it `is_taken` away, for moving or removing it. It changes nothing.
     ///
     /// Many callers that each asked for one hot name would only take it from each other's mounts. So one prepares a name

@@ -37,6 +37,12 @@ impl Crowd {
 }
 
 impl Namespace {
+    /// Whether it is worth looking ahead even in a directory all of whose names this mount has leased. Every reader is granted
+    /// whatever is idle, so those leases and the files' may be only shared.
+    pub(crate) fn looks_ahead_everywhere(&self) -> bool {
+        self.crowd.is_there() && self.filesystem.names.may_lack_leases()
+    }
+
     /// `thread` is in `call`, and is checking `directory` on its way.
     pub(crate) async fn prepare_change(&self, thread: Thread, call: SystemCall, directory: NodeId) {
         let paths = call.changed_paths();
