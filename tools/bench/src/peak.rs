@@ -5,6 +5,7 @@
 //! hosts need to exchange only their loads, and the barriers between the steps of each round.
 //! With `--templates` it has a fork instead, and the mounts of a worker share a cache.
 
+mod disks;
 mod host;
 mod placement;
 mod report;
@@ -16,6 +17,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
+use self::disks::Disk;
 use self::host::{Host, Volumes};
 use self::placement::Policy;
 use self::schedule::Schedule;
@@ -66,10 +68,9 @@ pub(crate) fn run(testbed: &Testbed, options: &Options) -> Result<()> {
     for &target in &testbed.targets {
         let mut schedule = Schedule::draw(options, testbed.workspace.seed, crew.hosts);
         let volumes = if target == Target::Disk {
-            // Workers cannot share a disk, so one does all of a round's work.
-            schedule.resumes.iter_mut().for_each(|resume| resume.mounts = 1);
+            // There is no daemon to kill, and the rounds that a kill hits are not timed anyway.
             schedule.kills.clear();
-            Volumes::Overlays(used_volume(testbed, target, Job::USUAL)?)
+            Volumes::Overlays(Box::new(Disk::rehearse(testbed)?))
         } else {
             let mut copies = Vec::new();
             if minds_a_store {

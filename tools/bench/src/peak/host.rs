@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
+use super::disks::Disk;
 use super::placement::{Placement, Policy, Work, cost};
 use super::schedule::{Resume, Schedule};
 use crate::crew::{Abandoned, Meeting};
@@ -74,8 +75,8 @@ pub(super) struct Phase {
 pub(super) enum Volumes {
     /// For each store, its copies of a used volume, with the traffic that it took to make them.
     Copies(Vec<Vec<(Volume, Option<Traffic>)>>),
-    /// A used tree on this host's disk, over which each resume mounts an overlay.
-    Overlays(Volume),
+    /// A used tree on this host's disk, over which each worker mounts an overlay.
+    Overlays(Box<Disk>),
 }
 
 pub(super) struct Host<'a> {
@@ -225,7 +226,7 @@ impl<'a> Host<'a> {
                 };
                 (mount, volume, *copying)
             }
-            Volumes::Overlays(volume) => (self.testbed.mount_overlay(volume)?, volume, None),
+            Volumes::Overlays(disk) => (self.testbed.mount_overlay(&disk.used)?, &disk.used, None),
         };
         let (root, mount) = (mount.root.clone(), Arc::new(Mutex::new(Some(mount))));
         tenancy.lock().mounts.push(Arc::downgrade(&mount));
@@ -236,6 +237,9 @@ impl<'a> Host<'a> {
         let stages =
             [("mount", Stage::Mount)].into_iter().chain(steps).chain([("audit", Stage::Audit)]);
         let (mut phases, mut began) = (Vec::new(), resume.due);
+        let disk = if let Volumes::Overlays(disk) = &self.volumes { Some(disk) } else { None };
+        // They are taken down after the round, so that nobody waits for that.
+        let mut overlays = Vec::new();
         for (name, stage) in stages {
             let outcome = match (stage, &mut player.agent) {
                 (Stage::Mount, agent) if volume.target.is_gated() => {
@@ -244,10 +248,20 @@ impl<'a> Host<'a> {
                 (Stage::Mount, _) => Ok(()),
                 (Stage::Step(_), _) if !round.has_work_in(name) => Ok(()),
                 (Stage::Step(_), Some(agent)) => agent.perform(&saved.step(name, &root)),
-                (Stage::Step(step), None) => user.act(|| step(round, &root)),
-                (Stage::Audit, _) => {
-                    player.end_run().and_then(|()| user.act(|| round.audit(&root)))
+                (Stage::Step(step), None) => {
+                    let own =
+                        disk.map_or(Ok(None), |it| it.mount_for(self.testbed, name, mounts))?;
+                    let outcome =
+                        user.act(|| step(round, own.as_ref().map_or(&root, |it| &it.root)));
+                    overlays.extend(own);
+                    outcome
                 }
+                (Stage::Audit, _) => match disk {
+                    // Only the editor's disk has the commit.
+                    Some(disk) if index == 0 => user.act(|| disk.whole_round.audit(&root)),
+                    Some(_) => Ok(()),
+                    None => player.end_run().and_then(|()| user.act(|| round.audit(&root))),
+                },
             };
             let took = timeline.now() - began;
             let (alive, host) = player.end_step(outcome, took).context(name)?;

@@ -103,6 +103,21 @@ impl Testbed {
         Ok(mount)
     }
 
+    /// A volume on the local disk that is `volume` after `change`. It can be mounted only as an overlay.
+    pub(crate) fn add_layer(
+        &self,
+        volume: &Volume,
+        change: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<Volume> {
+        let mut mount = self.mount_overlay(volume)?;
+        change(&mount.root)?;
+        let layer = mount.home.take().expect("an overlay has a home").join("upper");
+        Ok(Volume {
+            location: format!("{}:{}", layer.display(), volume.location),
+            ..volume.clone()
+        })
+    }
+
     /// The same as `mount`, for one worker of several. Under `--watch`, the first gets a watcher.
     pub(crate) fn mount_worker(&self, volume: &Volume, index: usize) -> Result<Mount> {
         self.mount_metered(volume, index, false)
