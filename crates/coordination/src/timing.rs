@@ -132,6 +132,8 @@ pub(crate) const YIELDING: Duration = GRACE;
 pub(crate) const POSTPONEMENT: Duration = scaled(TRIP, 5, 2);
 /// A key counts as in use for between one and two of these.
 pub(crate) const RECENT: Duration = scaled(TRIP, 14, 1);
+/// A key that has been prepared for a change counts as in use until that comes, or for this long.
+pub(crate) const EXPECTATION: Duration = scaled(LEASE, 1, 3);
 
 // Second copies.
 

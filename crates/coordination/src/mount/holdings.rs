@@ -3,7 +3,7 @@
 //! A lease that is in use stays, and idle ranges move wholesale. So a scan or an `rm -rf` pays a
 //! few round trips in all, and mounts that work side by side soon stop disturbing each other.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use tarn_format::{Ino, Key, KeyRange, Part, WriterId};
 use tarn_host::Moment;
 
 use crate::lease::{Claim, Lease, Mode, Surrender, intersection};
-use crate::timing::RECENT;
+use crate::timing::{EXPECTATION, RECENT};
 
 const RECENT_KEYS_MAX: usize = 4096;
 /// At most this many keys are remembered between two transactions. A reader that meets more is
@@ -50,6 +50,9 @@ pub(super) struct Holdings {
     /// The latest keys that were read under the shared lock on the state. They move to `recent`
     /// when the lock is next held exclusively.
     unsorted_reads: Mutex<VecDeque<Key>>,
+    /// The keys of changes that are waiting for the kernel's locks, each with when it was prepared. If they fell out of use
+    /// there, each change would ask for them under those locks, and a queue that had once grown long could never shrink.
+    expected: BTreeMap<Key, Moment>,
     period_began: Moment,
     streak: Option<Streak>,
 }
@@ -145,6 +148,16 @@ impl Holdings {
         };
     }
 
+    pub(super) fn expect(&mut self, now: Moment, key: Key) {
+        if self.expected.len() < RECENT_KEYS_MAX {
+            self.expected.insert(key, now);
+        }
+    }
+
+    pub(super) fn cease_to_expect(&mut self, key: &Key) {
+        self.expected.remove(key);
+    }
+
     pub(super) fn note_reads(&self, keys: impl Iterator<Item = Key>) {
         let mut keys = keys.filter(|key| !self.recent[0].read.contains(key)).peekable();
         // A key that is left out may cost a recall. Readers that slept for each other here would cost more.
@@ -211,6 +224,11 @@ impl Holdings {
             ];
             nearest.into_iter().flatten().for_each(|key| claim.stop_at(&key.alone()));
         }
+        let nearest = [
+            self.expected.range(..&claim.needed.start).next_back(),
+            self.expected.range(&claim.needed.end..).next(),
+        ];
+        nearest.into_iter().flatten().for_each(|(key, _)| claim.stop_at(&with_companions(key)));
         if claim.mode == Mode::Exclusive {
             // Another mount is writing here, so asking for wide leases would only cause more
             // recalls.
@@ -233,8 +251,10 @@ impl Holdings {
         }
         self.age(now);
         let sets = || self.recent.iter().flat_map(|used| [&used.read, &used.written]);
-        let is_idle =
-            |stretch: &KeyRange| sets().all(|keys| keys.range(stretch.clone()).next().is_none());
+        let is_idle = |stretch: &KeyRange| {
+            sets().all(|keys| keys.range(stretch.clone()).next().is_none())
+                && self.expected.range(stretch.clone()).next().is_none()
+        };
         let idle = |is_scrap| {
             let stretches = self.held.iter().map(|(stretch, _)| stretch);
             stretches.filter(move |it| {
@@ -264,8 +284,15 @@ impl Holdings {
             let current = std::mem::take(current);
             *previous = if elapsed > RECENT * 2 { Used::default() } else { current };
             self.period_began = now;
+            self.expected.retain(|_, since| now - *since < EXPECTATION);
         }
     }
+}
+
+/// `key`, and unless that is a name, the other keys that a change of its inode may need: its token and its marks.
+fn with_companions(key: &Key) -> KeyRange {
+    let names = Key::family(key.ino(), Part::Entry(b""));
+    if names.contains(key) { key.alone() } else { Key::first_of(key.ino())..names.start }
 }
 
 #[cfg(test)]
@@ -290,6 +317,24 @@ mod tests {
         };
         assert_eq!(given_up_from(used(), at(13_500)), key(0));
         assert_eq!(given_up_from(used().resumed(at(13_400)), at(13_500)), key(5).successor());
+    }
+
+    #[test]
+    fn a_prepared_key_and_its_token_are_spared_until_their_change_comes() {
+        let (at, key) = (|ms| Moment(Duration::from_millis(ms)), |ino| Key::first_of(Ino(ino)));
+        let given_up_from = |holdings: &mut Holdings, now| {
+            let (needed, wanted) = (key(9).alone(), Key::everything());
+            let mut claim = Claim { needed, wanted, mode: Mode::Shared };
+            holdings.spare_recent(now, &mut claim);
+            claim.wanted.start
+        };
+        let mut holdings = Holdings::default();
+        [5, 3].into_iter().for_each(|ino| holdings.expect(at(0), key(ino)));
+        let spared = given_up_from(&mut holdings, at(5000));
+        assert!(Key::new(Ino(5), Part::Target) < spared && spared < key(6));
+        holdings.cease_to_expect(&key(5));
+        assert_eq!(given_up_from(&mut holdings, at(5000)).ino(), Ino(3));
+        assert_eq!(given_up_from(&mut holdings, at(0) + EXPECTATION), key(0), "it never came");
     }
 
     #[test]

@@ -370,7 +370,13 @@ impl Shared {
         let used_at = self.liveness.lock().unanswered_since().unwrap_or(state.now);
         let holdings = &mut state.session.as_mut()?.holdings;
         for lease in &effects.leases {
-            holdings.note_use(used_at, lease.range.start.clone(), lease.mode);
+            let key = &lease.range.start;
+            if effects.prepares {
+                holdings.expect(used_at, key.clone());
+            } else if effects.writes {
+                holdings.cease_to_expect(key);
+            }
+            holdings.note_use(used_at, key.clone(), lease.mode);
         }
         let watches = std::mem::take(&mut effects.watches);
         let has_changes = succeeded && !effects.record.changes.is_empty();

@@ -64,6 +64,8 @@ pub(super) struct Effects {
     pub(super) miss: Option<Miss>,
     pub(super) is_damaged: bool,
     pub(super) writes: bool,
+    /// Whether its leases are for a change that is yet to come.
+    pub(super) prepares: bool,
     pub(super) record: Record,
     pub(super) ends_tenure: bool,
     pub(super) is_reversible: bool,
@@ -105,7 +107,7 @@ impl Effects {
 
     /// Whether the attempt had all that it needed, and leaves nothing to be done.
     pub(super) fn is_plain_read(&self) -> bool {
-        !self.lacks_anything() && !self.writes && self.watches.is_empty()
+        !self.lacks_anything() && !self.writes && !self.prepares && self.watches.is_empty()
     }
 }
 
@@ -217,8 +219,10 @@ impl Transaction<'_> {
         self.put_bytes(key, None);
     }
 
-    /// Takes the lease that a change of `key` would need, and changes nothing.
+    /// Takes the lease that a change of `key` would need, and changes nothing. Until that change comes, the attempt's
+    /// leases go only to a mount that needs those very keys.
     pub fn claim(&mut self, key: &Key) {
+        self.effects.prepares = true;
         self.lease(key, Mode::Exclusive);
     }
 
