@@ -10,6 +10,67 @@ This is the table to read before choosing what to speed up. Make it again after 
 
 **The question.** One machine shows hardly a tail. On separate ones, how much of the wait from the half to the last is Tarn's, and how much would those machines have with a local disk? What do the other workers wait for? Only 25 machines can say, with one more for the store. The same goes for the uneven load and for packed workers, which need a second store.
 
+**The method.** It is of e8bb45e8. Each worker had a virtual machine of 4 cores, and the store one of 8. The least round trip was 2 ms, through tunnels that use the machines' own cores. The tools ran as an ordinary user, the rounds were cold, and every answer was right.
+
+    tarn-bench resume --cold-only --mounts 25 --target disk,run --resumes 5 --breakdown --hosts 25 --worker I --rendezvous ... --endpoint ...
+
+For the disk, each machine has its own copy of the workspace. It plays its worker's part of each phase on the clock, and the others' parts off it.
+
+| Seconds | The rounds | The limit | Over it | Processor time of all workers, and the daemons' part |
+| --- | --- | --- | --- | --- |
+| Each machine's own disk | 0.60, 0.62, 0.69, 0.70, 0.72 | | | 17.4 |
+| In runs | 4.58, 4.68, 4.70, 4.77, 4.85 | 1.95 | **2.4 times** | 38.9, 12.4 |
+| The same, with the sampler | 4.75, 4.80, 4.83, 5.67, 5.84 | | | 58.1, 13.1 |
+| By default, with the sampler | 25.7, 25.8 | 17.8 | 1.4 times | 103, 20.5 |
+
+**The limit** is the disk's 0.69 s, plus the waits for the store that must follow one another, [counted as on one machine](#the-whole-and-its-limit), plus one round trip for each of those waits: 25 in runs, and 550 by default.
+The samplers took 19 s of processor time in a round, on cores that were otherwise idle. The next table has them on, and its cells are medians of five.
+
+| In runs | Workers | Half | 90% | Last | The disk's half, and last | Computing | In a close or sync | In a read or fault | In other calls | MB fetched, sent |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Mount | 25 | 0.36 | 0.44 | 0.49 | | | | | | 8.8, 0.06 |
+| `git status` | 1 | | | 0.45 | 0.04 | 24% | 0% | 0% | **76%** | 2.2, 0 |
+| Save | 1 | | | 0.89 | 0.03 | 4% | **75%** | 0% | 21% | 119, 0.1 |
+| Unpack | 1 | | | 0.61 | 0.03 | 36% | 3% | 0% | **62%** | 4.9, 0.6 |
+| Compile | 12 | 0.74 | 0.88 | 0.96 | 0.35, 0.43 | **68%** | 4% | 7% | 18% | 0, 0.3 |
+| Link | 10 | 0.37 | 0.49 | 0.52 | 0.04, 0.04 | 29% | 2% | 23% | **47%** | 0, 0.1 |
+| Test | 12 | 0.30 | 0.41 | 0.47 | 0.01, 0.02 | 12% | 4% | **57%** | 28% | 28, 0 |
+| Commit | 1 | | | 0.59 | 0.04 | 20% | 4% | 6% | **70%** | 0, 0.3 |
+
+No thread was seen waiting for a local disk. Sending is the daemons' work, and shows as the calls that wait for it. The MB are the store's, without what mounts pass to each other.
+
+| Single requests of all 25 mounts: count; median and slowest 1% in ms, rounded up to a power of two | In runs | By default |
+| --- | --- | --- |
+| Lookup | 11,193; 0.032, 8.2 | 46,386; 0.016, 0.51 |
+| Attributes | 35,433; 0.032, 1.0 | 171,082; 0.016, 0.26 |
+| Extended attributes | 5,742; 0.13, 4.1 | 241; 0.016, 0.13 |
+| Create | 815; 0.13, 16 | 814; 4.1, 16 |
+| Change of attributes | 796; 0.26, 16 | 796; 0.51, 33 |
+| Removal | 229; 4.1, 33 | 229; 4.1, 33 |
+| Read | 9,715; 0.064, 33 | 9,711; 0.032, 16 |
+| Close | 4,008; 0.016, 8.2 | 4,007; 0.016, 131 |
+| `fsync` | 20; 33, 66 | 20; 66, 66 |
+
+**Why the last were last.** From the half to the last is 0.66 s over a round, of which the disks have 0.09. So most of that tail is Tarn's. From the 90% to the last is 0.22 s.
+
+- In the compile it is partly the machine: the workers' times correlate with those on their own disks, at 0.5. Worker 15 was the slowest on both.
+- In the link it is not (0.02). Workers 7, 9 and 21 took 0.47 to 0.50 s, and workers 1, 3 and 13 under 0.3. Ten workers link what twelve have compiled, so some link mostly their own objects, and others mostly a neighbour's. That fits, but was not traced.
+- In the tests the last was one of four workers, once by 0.63 s. They mostly wait in reads, for 28 MB that only then come from the store.
+
+These machines were more alike than in [an earlier trial](busy-on-separate-machines.md), and little of their time was stolen. The same work cost the slowest 1.5 times what it cost the quickest.
+
+**The other loads there**, one run each:
+
+| | e8bb45e8 | Local disks |
+| --- | --- | --- |
+| The busy workspace, p99: even; `--zipf`; three times even | 120 ms; 115 ms; 5.5 s | |
+| `--zipf` with 10 ms between machines | 1.3 s | |
+| Packed workers at 150 resumes a minute, in runs, with a kill every 30 s: median, p99 | 13.7 s, 33.7 s | 2.9 s, 4.8 s, with no kill |
+| Their processor time a round, and the daemons' part | 33.7 s, 8.7 s | 15.4 s |
+| How busy the median worker was | 69% | 37% |
+
+**What that says to do.** In a calm round machines mostly wait, and for 2.5 of its 4.8 s all but one wait for the editor. So its requests must get fewer and cheaper, and the link and the tests need fewer round trips in a row. Packed workers are busy, so each must be given less to do.
+
 ## With cheaper requests
 
 This is of 1ebe74d0, in turn with 8ceece68, on the machine and with the limit that are described [below](#before-those). The rounds were cold, with no fault, and every answer was right. The older benchmark runs its tools as root, and the newer as an ordinary user.
