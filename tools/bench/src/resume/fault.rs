@@ -1,4 +1,4 @@
-//! `--fault`: one worker's daemon is paused or killed in the middle of each cold round.
+//! `--fault`: one worker's daemon is paused, killed or frozen in the middle of each cold round.
 
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
@@ -20,13 +20,15 @@ pub(super) enum Fault {
     Pause,
     /// A new worker, with an empty cache, takes its place and begins that step again.
     Kill,
+    /// The same, but it stands still for the rest of the round, so nobody knows that it is gone. Only in runs.
+    Freeze,
 }
 
 /// When a fault hits a worker.
 pub(super) struct Strike {
     pub(super) fault: Fault,
     pub(super) step: &'static str,
-    delay: Duration,
+    pub(super) delay: Duration,
 }
 
 impl Strike {

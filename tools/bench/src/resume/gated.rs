@@ -6,8 +6,10 @@
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::event::{PollFd, PollFlags, poll};
 
 use super::saved::Step;
 use crate::testbed::{Target, Testbed};
@@ -41,9 +43,22 @@ impl Agent {
     }
 
     pub(crate) fn perform(&mut self, step: &Step) -> Result<()> {
-        let order = serde_json::to_string(step)? + "\n";
-        self.run.stdin.as_ref().expect("it is a pipe").write_all(order.as_bytes())?;
+        self.order(step)?;
         self.await_answer()
+    }
+
+    /// Tells whether the step was done within `patience`. If not, it goes on.
+    pub(super) fn perform_within(&mut self, step: &Step, patience: Duration) -> Result<bool> {
+        self.order(step)?;
+        let mut answers = [PollFd::new(self.answers.get_ref(), PollFlags::IN)];
+        let has_answered = poll(&mut answers, Some(&patience.try_into()?))? > 0;
+        has_answered.then(|| self.await_answer()).transpose()?;
+        Ok(has_answered)
+    }
+
+    fn order(&self, step: &Step) -> Result<()> {
+        let order = serde_json::to_string(step)? + "\n";
+        Ok(self.run.stdin.as_ref().expect("it is a pipe").write_all(order.as_bytes())?)
     }
 
     fn await_answer(&mut self) -> Result<()> {

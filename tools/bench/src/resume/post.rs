@@ -1,9 +1,10 @@
 //! A worker's mount, and the way in which its steps are performed there.
 
 use std::process::{Child, Command};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::gated::Agent;
 use super::round::{Round, Step};
@@ -44,6 +45,14 @@ impl<'a> Post<'a> {
             }
             None => self.testbed.user.act(|| step(round, root)),
         }
+    }
+
+    /// Stops the daemon for good, `delay` into a step or at its end. Tells whether the step was done.
+    pub(super) fn freeze_in(&mut self, saved: &Saved, step: &str, delay: Duration) -> Result<bool> {
+        let agent = self.agent.as_mut().context("--fault freeze needs the target `run`")?;
+        let is_done = agent.perform_within(&saved.step(step, &self.mount.root), delay)?;
+        kill_process(self.daemon()?, Signal::STOP)?;
+        Ok(is_done)
     }
 
     pub(super) fn daemon(&self) -> Result<Pid> {

@@ -141,6 +141,7 @@ impl<'a> Player<'a> {
         let strike = fault.and_then(|fault| Strike::draw(fault, seed, number, &part.round));
         let mut phases = vec![clock.time("mount", true, || self.post().map(drop))?.1];
         phases.extend(self.play(clock, part, meanwhile, strike.as_ref())?);
+        self.dead = None;
         if let Some(striker) = self.striker.take() {
             striker.join().expect("the striker does not panic")?;
         }
@@ -182,17 +183,27 @@ impl<'a> Player<'a> {
         let Session { testbed, number, .. } = *self.session;
         eprintln!("resume {number}: worker {} is struck in the step `{}`", self.index, step.0);
         let (Part { round, saved, .. }, post) = (part, self.post()?);
-        let (outcome, striker) = strike.during(post.daemon()?, || post.perform(round, saved, step));
-        self.striker = Some(striker);
-        if strike.fault == Fault::Pause {
-            return outcome;
-        }
+        let is_done = if strike.fault == Fault::Freeze {
+            post.freeze_in(saved, step.0, strike.delay)?
+        } else {
+            let (outcome, striker) =
+                strike.during(post.daemon()?, || post.perform(round, saved, step));
+            self.striker = Some(striker);
+            if strike.fault == Fault::Pause {
+                return outcome;
+            }
+            outcome.is_ok()
+        };
         self.dead = self.post.take();
-        if outcome.is_ok() {
+        if is_done {
             return Ok(());
         }
         let post = self.post()?;
         let is_done = testbed.user.act(|| round.salvage(step.0, &post.mount.root))?;
-        if is_done { Ok(()) } else { post.perform(round, saved, step).context("after a kill") }
+        if is_done {
+            Ok(())
+        } else {
+            post.perform(round, saved, step).context("in a lost worker's place")
+        }
     }
 }
