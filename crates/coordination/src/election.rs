@@ -350,6 +350,7 @@ impl Election {
         // A steward cannot do without its own mount's link.
         self.leave_office(facts.now);
         self.actions.push_back(Action::Disconnect);
+        self.watch().into_iter().for_each(|it| it.note_failed_call(ended.steward.epoch));
         if !was_refused {
             return self.next_read_at = self.read_at + TRIP;
         }

@@ -34,6 +34,8 @@ pub(super) struct Watch {
     may_wait: bool,
     /// Whether the log has said why it waits.
     has_explained: bool,
+    /// The last term in which a call to the steward has come to nothing.
+    failed_in: Epoch,
     /// The last term whose steward has refused one.
     refused_in: Epoch,
     /// How often the present steward has renewed the head since it was first heard of.
@@ -67,6 +69,7 @@ impl Watch {
             has_knocked: false,
             may_wait: false,
             has_explained: false,
+            failed_in: Epoch::default(),
             refused_in: Epoch::default(),
             renewals: 0,
             revived_at: now,
@@ -104,6 +107,10 @@ impl Watch {
                 "the volume's only mount has stalled, and may get up to 30 s to come back"
             );
         }
+    }
+
+    pub(super) fn note_failed_call(&mut self, epoch: Epoch) {
+        self.failed_in = epoch;
     }
 
     pub(super) fn note_refusal(&mut self, epoch: Epoch) {
@@ -261,7 +268,8 @@ impl Watch {
         self.current().filter(|current| current.head.epoch == epoch && !self.steward_is_alive())
     }
 
-    /// Whether the steward is alive, and has not taken a call for as long as a newcomer will try.
+    /// Whether the steward is alive, and has not taken a call for as long as a newcomer will try. Time alone does
+    /// not show that, since either mount may be short of processors. So a call must have run its course.
     pub(super) fn steward_is_unreachable(&self, now: Moment) -> bool {
         // A steward that has only just come back gets the time that a call takes.
         let waited = (now - self.steward_seen_at).min((now - self.revived_at) * 2);
@@ -270,6 +278,7 @@ impl Watch {
             self.sighting.as_ref().is_some_and(|seen| now - seen.first_read < HEARTBEAT);
         self.steward_is_alive()
             && has_just_renewed
+            && self.current().is_some_and(|current| current.head.epoch == self.failed_in)
             && self.connected_at.is_none()
             && waited > FIRST_CONTACT
     }

@@ -20,7 +20,7 @@ use crate::head::{self, Precedence, Swap, Versioned};
 use crate::keeper::Deputy;
 use crate::message::{Greeting, Whereabouts, split};
 use crate::steward::{self, Applicant, StewardHandle, Term};
-use crate::timing::{COMPLAINT, EXCHANGE, KNOCK, READ_LEASE};
+use crate::timing::{ALLOWANCE_MAX, COMPLAINT, EXCHANGE, KNOCK, MOMENT, READ_LEASE};
 
 struct Supervisor {
     shared: Arc<Shared>,
@@ -253,20 +253,30 @@ impl Supervisor {
     fn dial(&mut self, Whereabouts { epoch, address }: Whereabouts, patience: Duration) {
         let is_mounting = self.shared.liveness.lock().is_mounting();
         self.start_link(epoch, address.clone(), async move |shared, link_number| {
-            let dialled =
-                timeout(patience, shared.setup.network.dial(&address, Channel::Control));
             let knock = async {
                 sleep(KNOCK).await;
-                if is_mounting && shared.setup.network.knock(&address).await.is_ok() {
-                    shared.with_state(|state| state.has_found_stall = true);
-                    shared.signal(Signal::Link(link_number, Event::Knocked));
+                if shared.setup.network.knock(&address).await.is_err() {
+                    std::future::pending().await
                 }
-                std::future::pending().await
+            };
+            let give_up = async {
+                if !is_mounting {
+                    return sleep(patience).await;
+                }
+                tokio::select! {
+                    biased;
+                    () = knock => {}
+                    () = run_for(patience) => return,
+                }
+                shared.with_state(|state| state.has_found_stall = true);
+                shared.signal(Signal::Link(link_number, Event::Knocked));
+                // The steward may be too busy for a quick handshake, and another would be no quicker.
+                run_for(patience + ALLOWANCE_MAX).await
             };
             let link = tokio::select! {
                 biased;
-                link = dialled => link.unwrap_or(Err(DialError::Unreachable("it timed out".into())))?,
-                never = knock => never,
+                link = shared.setup.network.dial(&address, Channel::Control) => link?,
+                () = give_up => return Err(DialError::Unreachable("it timed out".into())),
             };
             let (sender, mut receiver) = split(link);
             shared.signal(Signal::Link(link_number, Event::Connected));
@@ -362,5 +372,12 @@ impl Supervisor {
         let is_awaited = facts.in_use_since.is_some_and(|since| facts.now - since > COMPLAINT)
             && self.shared.state.read().has_woken();
         if facts.is_mounting && !is_awaited { Precedence::Last } else { Precedence::First }
+    }
+}
+
+/// Sleeps in steps, so that the time for which this process is kept from running counts for little.
+async fn run_for(time: Duration) {
+    for _ in 0..time.div_duration_f32(MOMENT).round() as u32 {
+        sleep(MOMENT).await;
     }
 }
