@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::disk::{Destination, Disk};
 use crate::memory::Memory;
-use crate::read_ahead::{Advice, is_large};
+use crate::read_ahead::{Advice, BLOCK_SPANS, is_large};
 use crate::sources::Sources;
 use crate::span::{SPAN_BYTES, STRIPE_SPANS, Span, Stretch, is_last};
 use crate::tasks::Tasks;
@@ -39,6 +39,8 @@ type Outcome = Result<Bytes, ReadError>;
 #[derive(Clone, Copy)]
 pub(crate) enum Route {
     Shared,
+    /// The peer is also to fetch the rest of each block, and to keep that for the next read.
+    Excerpt,
     Direct,
 }
 
@@ -136,7 +138,7 @@ impl Fetcher {
         stretch: Stretch,
         advice: &Advice,
         urgency: Urgency,
-        route: Route,
+        mut route: Route,
     ) -> Claim {
         let mut state = self.state.lock();
         let cached: Vec<_> = stretch.spans().map(|span| state.memory.get(span)).collect();
@@ -144,9 +146,17 @@ impl Fetcher {
         let joined = flights.map(|flight| flight.urgency).max();
         let mut launches = Vec::new();
         if stretch.spans().chain(advice.trigger).any(|span| state.lacks(span)) {
-            let has_room = self.has_room(&mut state, advice.window)
-                && self.sources.store.health() < Health::Swamped;
-            for part in state.plan(if has_room { advice.window } else { stretch }, STRIPE_SPANS) {
+            let mut window = advice.window;
+            if !self.has_room(&mut state, window) || self.sources.store.health() >= Health::Swamped
+            {
+                window = stretch;
+            } else if matches!(route, Route::Shared)
+                && advice.core != window
+                && self.sources.has_prompt_peer_for(stretch)
+            {
+                (window, route) = (advice.core, Route::Excerpt);
+            }
+            for part in state.plan(window, STRIPE_SPANS) {
                 let is_needed = part.start < stretch.end && stretch.start < part.end;
                 if !is_needed && !self.may_guess() {
                     continue;
@@ -395,16 +405,18 @@ impl Fetcher {
         self.tasks.spawn(async move {
             let sources = &fetcher.sources;
             let Some(mut stretch) = fetcher.load_from_disk(part).await else { return };
-            let (outcome, origin) =
-                if matches!(route, Route::Shared) && sources.has_peer_for(stretch) {
-                    (sources.read_shared(stretch, urgency).await, Origin::Mount)
-                } else {
-                    let Some(turn) = fetcher.await_turn(&mut stretch, urgency).await else {
-                        return;
-                    };
-                    let is_guess = urgency == Urgency::Guess && frames.is_none();
-                    (sources.read_store(stretch, urgency).await, Origin::Store { turn, is_guess })
+            let (outcome, origin) = if !matches!(route, Route::Direct)
+                && sources.has_peer_for(stretch)
+            {
+                let block = if matches!(route, Route::Excerpt) { BLOCK_SPANS } else { 1 };
+                (sources.read_shared(stretch, stretch.aligned(block), urgency).await, Origin::Mount)
+            } else {
+                let Some(turn) = fetcher.await_turn(&mut stretch, urgency).await else {
+                    return;
                 };
+                let is_guess = urgency == Urgency::Guess && frames.is_none();
+                (sources.read_store(stretch, urgency).await, Origin::Store { turn, is_guess })
+            };
             match (outcome, frames) {
                 (Ok(body), Some(frames)) => fetcher.keep_streamed(stretch, &body, frames, origin),
                 (Ok(body), None) => _ = fetcher.keep(stretch, &body, origin),

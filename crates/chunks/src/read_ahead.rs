@@ -10,8 +10,8 @@ use tarn_format::{ObjectId, Place};
 use crate::span::{Span, Stretch};
 
 /// A miss fetches at least the aligned block of this many spans that it falls in.
-const BLOCK_SPANS: u64 = 32;
-/// The same once reads have proved to be scattered, so that neighbours are mostly waste.
+pub(crate) const BLOCK_SPANS: u64 = 32;
+/// The same once reads have proved to be scattered, so that neighbours are mostly waste, and from a peer.
 const SMALL_BLOCK_SPANS: u64 = 4;
 /// They have, when this many of the last 32 were far from every earlier one.
 const SCATTERED_READS_MIN: u32 = 24;
@@ -34,6 +34,8 @@ pub(crate) fn is_large(chunk: Place) -> bool {
 pub(crate) struct Advice {
     /// All that is worth having, the frame included.
     pub(crate) window: Stretch,
+    /// The part of that to take from a peer. Another miss costs little there, and each byte costs both machines.
+    pub(crate) core: Stretch,
     /// Even if the frame is cached, the window is fetched once this span is not. It lies halfway
     /// ahead, so that a steady reader makes few requests and is never left waiting for them.
     pub(crate) trigger: Option<Span>,
@@ -42,7 +44,7 @@ pub(crate) struct Advice {
 impl Advice {
     /// Nothing but `stretch`.
     pub(crate) fn only(stretch: Stretch) -> Self {
-        Self { window: stretch, trigger: None }
+        Self { window: stretch, core: stretch, trigger: None }
     }
 }
 
@@ -89,8 +91,10 @@ impl ReadAhead {
         let ahead = WINDOW_SPANS_MAX
             .min(neighbours.saturating_sub(NEIGHBOURS_BY_CHANCE) * SPANS_PER_NEIGHBOUR);
         let (start, end) = (frame.start.saturating_sub(ahead / 4), frame.end + ahead);
+        let wanted = Stretch { start, end, ..frame };
         Advice {
-            window: Stretch { start, end, ..frame }.aligned(block),
+            window: wanted.aligned(block),
+            core: wanted.aligned(if is_chunk { SMALL_BLOCK_SPANS } else { block }),
             trigger: (is_new && ahead > 0 && !self.bought.contains(&first))
                 .then(|| frame.span(frame.end + ahead / 2)),
         }

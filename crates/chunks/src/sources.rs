@@ -23,10 +23,11 @@ pub(crate) struct Sources {
 }
 
 impl Sources {
-    /// The bytes of `stretch`, by way of the mount responsible. Any error is the store's own.
+    /// The bytes of `stretch`, by way of the mount responsible, which fetches all that is `around` it. Any error is the store's own.
     pub(crate) async fn read_shared(
         &self,
         stretch: Stretch,
+        around: Stretch,
         urgency: Urgency,
     ) -> Result<Bytes, ReadError> {
         let Some(peer) = self.peers.as_ref().and_then(|peers| peers.responsible_for(stretch))
@@ -34,12 +35,15 @@ impl Sources {
             return self.read_store(stretch, urgency).await;
         };
         let mut answer = pin!(async {
-            let body = peer.ask(stretch, None, urgency).await?;
-            self.counters.lock().bytes_from_peers += body.len() as u64;
+            let body =
+                peer.ask(around, (around != stretch).then(|| stretch.bytes()), urgency).await?;
+            let (object, bytes) = (stretch.object, body.len());
+            tracing::trace!(%object, stretch.start, bytes, ?urgency, "fetched from a peer");
+            self.counters.lock().bytes_from_peers += bytes as u64;
             Ok(body)
         });
         let overdue = async {
-            peer.overdue(stretch, urgency).await;
+            peer.overdue(around, urgency).await;
             // The peer is probably waiting for the same slow store, and for many more bytes than
             // the requests that showed it to be slow.
             let allowance = (self.store.slowness() * 32).min(SLOW_STORE_ALLOWANCE_MAX);
@@ -70,6 +74,12 @@ impl Sources {
     /// Whether another mount is responsible for `stretch`.
     pub(crate) fn has_peer_for(&self, stretch: Stretch) -> bool {
         self.peers.as_ref().is_some_and(|peers| peers.responsible_for(stretch).is_some())
+    }
+
+    /// Whether one is, that has time for small requests.
+    pub(crate) fn has_prompt_peer_for(&self, stretch: Stretch) -> bool {
+        let peer = self.peers.as_ref().and_then(|peers| peers.responsible_for(stretch));
+        peer.is_some_and(|peer| peer.is_at_ease())
     }
 
     /// Whether there is no other mount to share the fetching with.
@@ -121,6 +131,7 @@ impl Sources {
         if body.is_empty() && self.is_emptied(object, urgency).await? {
             return Err(ReadError::Missing(object));
         }
+        tracing::trace!(%object, stretch.start, bytes = body.len(), ?urgency, "fetched from the store");
         self.counters.lock().bytes_from_store += body.len() as u64;
         Ok(body)
     }

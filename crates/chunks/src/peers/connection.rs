@@ -73,7 +73,7 @@ impl Connection {
     }
 
     /// Whether small requests would still leave room for large ones.
-    pub(super) fn is_at_ease(&self) -> bool {
+    pub(crate) fn is_at_ease(&self) -> bool {
         let state = self.state.lock();
         state.silent_since.is_none() && state.unanswered.len() < REQUESTS_MAX / 2
     }

@@ -108,8 +108,13 @@ impl Reader {
     pub(super) fn consult_hint(&self, id: ChunkId, place: Place) -> Option<Place> {
         let Guidance { copy, upcoming, all_copies } = self.shared.guide.lock().follow(id, place);
         let fetcher = &self.shared.fetcher;
-        upcoming.into_iter().for_each(|place| fetcher.prefetch(Stretch::covering(place)));
-        for stripe in all_copies.into_iter().flat_map(|all| Stretch::covering(all).stripes()) {
+        // The hint does not say which mount will read a chunk, so it stays with the one that is responsible for it.
+        let (own, shared): (Vec<_>, Vec<_>) =
+            upcoming.into_iter().partition(|_| fetcher.sources.is_alone());
+        own.into_iter().for_each(|place| fetcher.prefetch(Stretch::covering(place)));
+        for stripe in
+            shared.into_iter().chain(all_copies).flat_map(|it| Stretch::covering(it).stripes())
+        {
             let fetcher = fetcher.clone();
             self.shared.tasks.spawn(async move { _ = fetcher.stock(stripe).await });
         }

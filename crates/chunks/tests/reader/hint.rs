@@ -5,6 +5,7 @@ use tarn_store::{Backend, Urgency};
 use tokio::time::sleep;
 
 use crate::fixture::{Chunk, LATENCY, MEMORY, Mount, Volume, repack, scatter};
+use crate::peers::Switch;
 
 struct Workspace {
     volume: Volume,
@@ -197,6 +198,23 @@ async fn larger_chunks_are_fetched_ahead_only_for_a_mount_that_reads_them_again(
     let others: Vec<_> = small.iter().zip(&larger[60..]).flat_map(|(a, b)| [*a, *b]).collect();
     assert!(workspace.measure("other large ones", &others).await.1 < 68 * LENGTH as u64);
     assert!(workspace.measure("no large ones", &small).await.1 < 2 * LENGTH as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn among_peers_a_mount_is_sent_only_the_larger_chunks_that_it_reads() {
+    const LENGTH: usize = 600_000;
+    let (mut workspace, switch) = (Workspace::new(), Switch::default());
+    let larger = workspace.volume.pack(repack(100), 100_000..100_060, LENGTH);
+    let larger = scatter(&larger, 60, 1);
+    assert!(workspace.session(&larger).await);
+    let mounts = Vec::from_iter((1..=5).map(|me| switch.mount(&workspace.volume, me, 5)));
+    mounts.iter().for_each(|mount| mount.reader.follow_hint(workspace.hint.unwrap()));
+    sleep(4 * LATENCY).await;
+    let received = || mounts[1].reader.counters().bytes_from_peers;
+    let (before, waits) = (received(), mounts[1].read(&larger[..20]).await);
+    sleep(100 * LATENCY).await;
+    assert!(waits < 10.0, "their owners have fetched them ahead");
+    assert!(received() - before < 22 * LENGTH as u64);
 }
 
 #[tokio::test(start_paused = true)]

@@ -152,8 +152,22 @@ async fn a_small_chunk_comes_from_its_author_without_the_strangers_around_it() {
     reader.reader.fragment(packed[7].0, packed[7].1).await.unwrap();
     assert_eq!(served(), 2 * u64::from(packed[7].1.length));
     reader.read(&packed[8..9]).await;
-    assert!(served() > 500_000, "a whole file in a pack still brings its neighbours");
+    let neighbours = served() - 2 * u64::from(packed[7].1.length);
+    assert_eq!(neighbours, 128 << 10, "a whole file in a pack still brings its nearest neighbours");
     assert_eq!(reader.gets(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_fetches_a_whole_block_and_sends_little_of_it_until_more_is_read() {
+    let (volume, switch) = (Volume::new(), Switch::default());
+    let chunks = volume.pack(ObjectId::Pack { writer: WriterId(2), number: 1 }, 0..2000, 4000);
+    let (reader, owner) = (switch.mount(&volume, 1, 2), switch.mount(&volume, 2, 2));
+    reader.read(&chunks[..1]).await;
+    assert_eq!(reader.read(&chunks[200..201]).await, 0.0, "it is in the same megabyte");
+    assert_eq!((reader.gets(), owner.gets()), (0, 1));
+    assert_eq!(owner.reader.counters().bytes_served, 2 * (128 << 10));
+    let waits_alone = volume.mount(MEMORY).read(&chunks).await;
+    assert!(reader.read(&chunks).await <= waits_alone);
 }
 
 #[tokio::test(start_paused = true)]
