@@ -28,7 +28,7 @@ use tarn_host::HostRef;
 use crate::open_private;
 use crate::scopes::{NOBODY, Scope};
 use crate::span::{SPAN_BYTES, Span, Stretch, beginning, digest, hash};
-use crate::turns::Turn;
+use crate::turns::{Stalls, Turn};
 
 /// With eight, a twentieth of a file that fills half the cache overflows its sets.
 const WAYS_MAX: usize = 32;
@@ -48,6 +48,7 @@ pub(crate) struct SlotFile {
     host: HostRef,
     sets: u64,
     ways: usize,
+    stalls: Stalls,
 }
 
 /// Whether a read may wait for the disk.
@@ -99,7 +100,8 @@ impl SlotFile {
         if file.metadata()?.len() > bytes_max {
             file.set_len(bytes_max)?;
         }
-        Ok(Self { file: Arc::new(file), host, sets, ways: (slots / sets) as usize })
+        let ways = (slots / sets) as usize;
+        Ok(Self { file: Arc::new(file), host, sets, ways, stalls: Stalls::default() })
     }
 
     /// Reads `span`, from the first of the `scopes` that has it, into the memory of `bytes`.
@@ -158,7 +160,7 @@ impl SlotFile {
             let first = self.set_of(&scope, spans[0].0);
             let end = first + spans.len() as u64;
             let sets = if end <= self.sets { first..end } else { 0..self.sets };
-            let _turn = Turn::wait_for_sets(self.file.clone(), sets);
+            let _turn = Turn::wait_for_sets(self.file.clone(), sets, &self.stalls);
             let choices = Vec::from_iter(spans.iter().filter_map(choose));
             for run in
                 choices.chunk_by(|one, next| one.offset + one.bytes.len() as u64 == next.offset)
