@@ -64,8 +64,9 @@ def run(rig):
         point, pid_file = rig.home / f"beside-starved-{who}", rig.home / f"{who}.started"
         point.mkdir()
         rig.note_fault()
-        daemon = subprocess.Popen([rig.binary, "mount", rig.url, point, "--foreground", "--cache-size", "0", "--pid-file", pid_file],
-                                  env=rig.env, stderr=open(f"{point}.log", "w"))
+        command = [rig.binary, "mount", rig.url, point, "--foreground", "--cache-size", "0", "--pid-file", pid_file]
+        with open(f"{point}.log", "w") as log:
+            daemon = subprocess.Popen(command, env=rig.env, stderr=log)
         if who == "newcomer":
             starved.append(daemon)
         while daemon.poll() is None and not (pid_file.exists() and pid_file.read_text()):
