@@ -111,6 +111,11 @@ impl Lane {
         self.fetch(self.list(first).await?.into_keys().collect()).await
     }
 
+    /// Whether `slot` has a segment by now.
+    pub(crate) async fn has_segment(&self, slot: u64) -> Result<bool, ReadError> {
+        Ok(self.list(slot).await?.get(&slot).is_some_and(|size| *size > 0))
+    }
+
     /// Ends the lane, and returns all its segments from slot `first`. After a [survey](Self::survey)
     /// from there, that takes one request unless the writer has carried on.
     pub(crate) async fn seal(

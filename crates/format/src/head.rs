@@ -329,6 +329,11 @@ impl Head {
         self.members.iter().all(Member::is_checkpointed)
     }
 
+    /// Whether its index alone shows the volume as it was at one moment.
+    pub fn is_dated(&self) -> bool {
+        self.history.as_ref().is_none_or(|history| history.time != History::UNDATED)
+    }
+
     /// Whether `object` is a slot of some lane that is not yet in the index.
     pub fn is_in_tail(&self, object: ObjectId) -> bool {
         let ObjectId::Segment { writer, slot } = object else { return false };

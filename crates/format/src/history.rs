@@ -21,7 +21,7 @@ pub struct History {
     #[n(1)] pub bytes_max: Option<u64>,
     /// The number of the latest point.
     #[n(2)] pub number: u64,
-    /// The time of the latest point.
+    /// The time of the latest point, or [`Self::UNDATED`].
     #[n(3)] pub time: Millis,
     /// The packs that the index may have used by now.
     #[n(4)] pub horizon: Horizon,
@@ -68,7 +68,7 @@ pub struct Timeline {
 pub struct Point {
     /// Rises with every point. Times may not, since a clock can be set back.
     #[n(0)] pub number: u64,
-    /// It holds every change that its steward knew to be durable by then, and no other.
+    /// It has no change from after this.
     #[n(1)] pub time: Millis,
     /// The time of the point that replaced it.
     #[n(2)] pub until: Millis,
@@ -111,6 +111,16 @@ pub struct Horizon {
 impl History {
     /// What a new volume keeps.
     pub const DEFAULT_WINDOW: Duration = Duration::from_secs(24 * 3600);
+
+    /// In place of the time of an index that is not known to show one moment, and so is no point.
+    pub const UNDATED: Millis = 0;
+
+    /// Makes an undated index the point of `time`, and returns whether it was one.
+    pub fn date(&mut self, time: Millis) -> bool {
+        let is_undated = self.time == Self::UNDATED;
+        self.time = if is_undated { time } else { self.time };
+        is_undated
+    }
 
     /// One that begins at `time`.
     pub fn new(keep: Duration, time: Millis, horizon: Horizon) -> Self {

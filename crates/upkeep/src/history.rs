@@ -30,8 +30,9 @@ use crate::{Upkeep, UpkeepError};
 const UNARCHIVED_POINTS_MAX: usize = 256;
 
 /// Gives a history to a head of formats 1 to 8. Nobody knows when such a volume last changed, so its point is of now.
+/// So is the index of a volume that has no lanes to read, if that is undated.
 pub fn begin_history(head: &mut Head, store: &Store) {
-    if head.history.is_none() {
+    if head.history.is_none() || !head.is_dated() && head.is_all_checkpointed() {
         head.history = Some(Box::new(History { time: store.clock(), ..history_of(head) }));
     }
 }

@@ -77,8 +77,6 @@ pub struct Revision {
     pub new_packs: BTreeSet<ObjectId>,
     /// Set if it shows another tree than the old one.
     pub changed: Option<Changed>,
-    /// Whether the old one shows the volume as it never was at one moment, and so is not kept as a point.
-    pub replaces_no_moment: bool,
     /// The purge for which it has been rid of every dead chunk.
     pub scrubbed_for: Option<u64>,
     /// The checkpointed segments that the new one still refers to, since some of their chunks could
@@ -92,13 +90,11 @@ impl Revision {
     /// A revision that changes no run.
     pub fn keeping(manifest: Manifest) -> Self {
         let (garbage, new_packs, changed, scrubbed_for, stranded, cleared) = Default::default();
-        let replaces_no_moment = false;
         Self {
             manifest,
             garbage,
             new_packs,
             changed,
-            replaces_no_moment,
             scrubbed_for,
             stranded,
             cleared,

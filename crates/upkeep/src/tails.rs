@@ -1,18 +1,20 @@
 //! Reading what is not yet checkpointed, without sealing anything: the writers may well be alive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tarn_format::{BatchId, Damaged, DurableBatch, Framing, Head, Member, ObjectId, segment};
+use tarn_format::{BatchId, Damaged, DurableBatch, Framing, Head, Member, ObjectId, WriterId, segment};
 use tarn_store::{Store, StoreError};
 
 const READS_MAX: usize = 16;
+const PASSES_MAX: usize = 3;
 
 /// The uncheckpointed part of every lane that one head lists.
 pub struct Tails {
     framing: Framing,
+    next_writer: WriterId,
     lanes: Vec<Lane>,
     /// How many segments of each lane are read at once.
     reads_max: usize,
@@ -43,7 +45,8 @@ impl Tails {
     pub fn of(head: &Head) -> Self {
         let lanes = head.members.iter().cloned().map(Lane::new).collect();
         let (found, segments) = Default::default();
-        Self { framing: head.framing(), lanes, reads_max: READS_MAX, found, stamp_max: 0, segments }
+        let (framing, next_writer) = (head.framing(), head.next_writer);
+        Self { framing, next_writer, lanes, reads_max: READS_MAX, found, stamp_max: 0, segments }
     }
 
     /// The same, reading this many segments of each lane at once.
@@ -68,6 +71,38 @@ impl Tails {
         Ok(())
     }
 
+    /// Tries to read the lanes as they were at one moment, and returns whether it has. The head must be checked afterwards.
+    ///
+    /// Stamps order only what mounts have told each other, and a program may act on one mount's fsync at another. So the
+    /// lanes make a moment only if all have stood still since they were read, or all but one since before that was read.
+    pub async fn find_moment(&mut self, store: &Store) -> Result<bool, StoreError> {
+        self.stamp_max = u64::MAX;
+        for _ in 0..PASSES_MAX {
+            let mut moved = self.pass(store).await?;
+            if moved.is_empty() {
+                return Ok(true);
+            }
+            let moving = try_join_all(self.lanes.iter().map(|lane| lane.if_further(store))).await?;
+            let moving = BTreeSet::from_iter(moving.into_iter().flatten());
+            moved.extend(&moving);
+            if moving.is_empty() || moved.len() == 1 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether these, which are of one moment, still make one on top of the index of a `later` head.
+    /// Two moments together do, and so does one with a part of itself.
+    pub fn suit(&self, later: &Head) -> bool {
+        let mut last = BTreeMap::from_iter(
+            self.lanes.iter().map(|lane| (lane.member.writer, lane.member.checkpointed_sequence)),
+        );
+        last.extend(self.batches().map(|it| (it.batch.id.writer, it.batch.id.sequence)));
+        let is_within = |it: &Member| it.checkpointed_sequence <= *last.get(&it.writer).unwrap_or(&0);
+        later.is_dated() || self.are_whole(later) && later.members.iter().all(is_within)
+    }
+
     /// In the order in which to apply them.
     pub fn batches(&self) -> impl Iterator<Item = &DurableBatch> {
         self.up_to(self.stamp_max)
@@ -79,21 +114,24 @@ impl Tails {
         self.lanes.iter().filter_map(|lane| lane.flaw.clone()).chain(skipped)
     }
 
-    /// Whether these tails of `head` are whole, given the head as it was `later`. They may not be
+    /// Whether these tails are whole, given the head as it was `later`. They may not be
     /// if a writer has joined, or if slots that we found empty had been checkpointed and deleted.
-    pub fn are_whole(&self, head: &Head, later: &Head) -> bool {
+    pub fn are_whole(&self, later: &Head) -> bool {
         let kept_up = |Lane { member, reached, .. }: &Lane| match later.member(member.writer) {
             Some(later) => later.checkpointed_slot <= *reached,
             None => member.end.is_some_and(|end| end.last_slot <= *reached),
         };
-        later.next_writer == head.next_writer && self.lanes.iter().all(kept_up)
+        later.next_writer == self.next_writer && self.lanes.iter().all(kept_up)
     }
 
-    async fn pass(&mut self, store: &Store) -> Result<(), StoreError> {
+    /// Returns the writers whose lanes had moved.
+    async fn pass(&mut self, store: &Store) -> Result<BTreeSet<WriterId>, StoreError> {
         try_join_all(
             self.lanes.iter_mut().map(|lane| lane.advance(store, &self.framing, self.reads_max)),
         )
         .await?;
+        let moved = self.lanes.iter().filter(|lane| !lane.read.is_empty());
+        let moved = moved.map(|lane| lane.member.writer).collect();
         let read: Vec<_> = self.lanes.iter_mut().flat_map(|lane| lane.read.drain(..)).collect();
         for (object, body, batches) in read {
             self.segments.insert(object, body);
@@ -107,7 +145,7 @@ impl Tails {
                 }
             }
         }
-        Ok(())
+        Ok(moved)
     }
 
     fn up_to(&self, stamp_max: u64) -> impl Iterator<Item = &DurableBatch> {
@@ -194,6 +232,12 @@ impl Lane {
         slots.retain(|slot| *slot > self.reached);
         self.beyond = Some(slots);
         Ok(())
+    }
+
+    /// Its writer, if the next slot has a segment by now. A flaw is left for the caller to find.
+    async fn if_further(&self, store: &Store) -> Result<Option<WriterId>, StoreError> {
+        let next = self.sizes(store).await?.remove(&(self.reached + 1));
+        Ok((self.flaw.is_none() && next.is_some_and(|size| size > 0)).then_some(self.member.writer))
     }
 
     /// The slots after `reached` that may be part of the lane, with their objects' sizes.

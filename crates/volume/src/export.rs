@@ -93,7 +93,7 @@ pub async fn export(
     if fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(VolumeError::NotEmpty(target.to_owned()));
     }
-    let mut view = StoredView::take(&host, &store).await?;
+    let mut view = StoredView::take_moment(&host, &store).await?;
     // A fork's own files can still be rescued without its ancestors, if its index can.
     let lost = check_ancestors(&store, &view.reader, &view.head).await.err();
     let mut staging = Staging::create(target, host.random(), Purpose::Export).at(target)?;
@@ -115,7 +115,7 @@ pub async fn export(
                 }
             }
         }
-        let later = StoredView::take(&host, &store).await?;
+        let later = StoredView::take_moment(&host, &store).await?;
         // The files that are kept go by numbers which mean nothing in another volume.
         check_same_volume(&view.head, &later.head)?;
         view = later;

@@ -24,7 +24,7 @@ use tarn_chunks::Reader;
 use tarn_coordination::request_checkpoint;
 use tarn_format::{
     Ancestor, Base, Damaged, DurableBatch, Encryption, Epoch, ForkId, Head, History, Horizon,
-    Kinship, Level, Manifest, MergeKey, NoPolling, ObjectId, Phase, Pin, PinKey, Pinned, WriterId,
+    Kinship, Level, Manifest, MergeKey, NoPolling, Phase, Pin, PinKey, Pinned, WriterId,
 };
 use tarn_host::{HostRef, Network};
 use tarn_store::{MemoryBackend, Object, Store, Urgency, Version};
@@ -35,13 +35,12 @@ use crate::create::check_vacant;
 use crate::head::{check_same_volume, enter_findings, new_keys, new_secret, read_head, swap_head};
 use crate::history::{reopen, volume_of};
 use crate::lineage::container_of;
+use crate::moment::{self, Found, Listed};
 use crate::pins::lacks_pin;
 use crate::stored_view::reader_of;
 use crate::{Problem, VolumeError, retire};
 
 const ATTEMPTS_MAX: usize = 20;
-/// A busy volume has up to 160 slots that are not yet checkpointed.
-const SEGMENTS_AT_ONCE: usize = 64;
 
 /// Makes `target` a fork of `parent`, with all that was durable there when this was called.
 /// It keeps its lanes under `log_url`, if that is given. Without a `network`, or if the parent's
@@ -219,9 +218,10 @@ impl Source {
     }
 
     /// Pins it for the fork at `url`, or for a reader if that is its own. Gives the head that is pinned.
+    /// If `tails` make no moment with that, it reads others.
     pub(crate) async fn pin(
         &mut self,
-        tails: &Tails,
+        tails: &mut Tails,
         fork: ForkId,
         url: &str,
     ) -> Result<(Head, Pin), VolumeError> {
@@ -229,6 +229,9 @@ impl Source {
         // Two attempts may come to one name, so none is deleted before the last is over.
         let (mut superseded, mut pinned) = (BTreeSet::new(), Err(VolumeError::Busy));
         for _ in 0..ATTEMPTS_MAX {
+            if !tails.suit(&self.head) {
+                *tails = Box::pin(self.read_tails(None)).await?;
+            }
             let pin = Pin { fork: url.to_owned(), base: base(&self.head, tails) };
             let key = PinKey { digest: pin.base.digest(), fork };
             // Nobody else has this fork's id, so the name can be taken only by this very pin.
@@ -256,22 +259,17 @@ impl Source {
         pinned
     }
 
-    /// Has the steward put all that is durable by now in the index, and returns whether it has.
-    ///
-    /// A slot that the listing lacks had either not been confirmed, or been deleted after a checkpoint.
+    /// Has the steward date an index with all that is durable by now, and returns whether it has.
     async fn await_checkpoint(&mut self, network: &dyn Network) -> Result<bool, VolumeError> {
-        let listing = self.store.list(ObjectId::LANES, None).await?;
-        let listed = listing.iter().filter_map(|listed| ObjectId::parse(&listed.key));
-        let segments: Vec<_> = listed.filter(|segment| self.head.is_in_tail(*segment)).collect();
-        if !segments.is_empty() {
-            request_checkpoint(network, &self.head, segments.clone()).await;
+        let listed = Listed::now(&self.store, &self.head).await?;
+        if !listed.0.is_empty() {
+            request_checkpoint(network, &self.head, listed.0.clone()).await;
         }
         self.refresh().await?;
-        Ok(!segments.iter().any(|segment| self.head.is_in_tail(*segment)))
+        Ok(listed.are_in(&self.head))
     }
 
-    /// Reads all that is durable by now and is not in the index. With any later head, it makes one
-    /// consistent moment.
+    /// Reads what the index lacks of a moment since this was called.
     pub(crate) async fn read_tails(
         &mut self,
         network: Option<&dyn Network>,
@@ -282,19 +280,18 @@ impl Source {
             return Ok(Tails::of(&self.head));
         }
         for _ in 0..ATTEMPTS_MAX {
-            let mut tails = Tails::of(&self.head).reading_at_once(SEGMENTS_AT_ONCE);
             if self.head.is_all_checkpointed() {
-                return Ok(tails);
+                return Ok(Tails::of(&self.head));
             }
-            tails.catch_up(&self.store).await?;
-            let earlier = self.refresh().await?;
+            let Found { head, tails, last } = moment::find(&self.store, self.head.clone()).await?;
+            (self.head, self.stored) = (Head::decode(&last.bytes)?, last);
             let flaw = tails.flaws().next();
             match flaw {
-                Some(flaw) if earlier == self.head => {
+                Some(flaw) if head == self.head => {
                     return Err(VolumeError::Damaged(Problem::from(flaw)));
                 }
-                None if tails.are_whole(&earlier, &self.head) => return Ok(tails),
-                _ => {}
+                Some(_) => {}
+                None => return Ok(tails),
             }
         }
         Err(VolumeError::Busy)
@@ -382,10 +379,10 @@ impl Claim {
         Ok(stored.ok_or(VolumeError::Destroyed)?.version)
     }
 
-    async fn build(&self, mut source: Source, tails: Tails) -> Result<Head, VolumeError> {
+    async fn build(&self, mut source: Source, mut tails: Tails) -> Result<Head, VolumeError> {
         let id = self.draft.fork_id();
         let ((head, _), version) =
-            try_join(source.pin(&tails, id, self.store.url()?), self.version()).await?;
+            try_join(source.pin(&mut tails, id, self.store.url()?), self.version()).await?;
         let head = self.head_at(&source.store, &Moment { head, tails }).await?;
         self.replace(&version, head.encode()).await.map(|()| head)
     }

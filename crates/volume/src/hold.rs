@@ -101,7 +101,7 @@ impl Hold {
     /// There is no pin if these keys may not write one, or if that would convert a head of formats 1 to 8.
     pub(crate) async fn take_moment(
         source: &mut Source,
-        tails: Tails,
+        mut tails: Tails,
         target: ForkId,
     ) -> Result<(Moment, Option<Self>), VolumeError> {
         let store = source.store.clone();
@@ -115,11 +115,14 @@ impl Hold {
                     store.delete(&[key.to_string()]).await?;
                 }
             }
-            source.pin(&tails, id, store.url()?).await
+            source.pin(&mut tails, id, store.url()?).await
         };
         let pinned = OptionFuture::from((!would_convert).then_some(pin)).await;
         let (head, pin) = match pinned {
             None | Some(Err(VolumeError::Store(StoreError::Refused(_)))) => {
+                if !tails.suit(&source.head) {
+                    tails = source.read_tails(None).await?;
+                }
                 return Ok((Moment { head: source.head.clone(), tails }, None));
             }
             Some(pinned) => pinned?,

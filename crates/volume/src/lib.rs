@@ -30,6 +30,7 @@ mod lineage;
 mod lookup;
 mod losses;
 mod merge;
+mod moment;
 mod move_log;
 mod pins;
 mod problem;

@@ -15,6 +15,7 @@ use tarn_upkeep::Tails;
 
 use crate::head::{check_same_volume, read_head};
 use crate::inode::Inodes;
+use crate::moment::{self, Found};
 use crate::{Problem, VolumeError};
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -27,6 +28,7 @@ pub(crate) struct StoredView {
 }
 
 impl StoredView {
+    /// It has all that each batch depends on, but may have one mount's later commit without another's earlier one.
     pub(crate) async fn take(host: &HostRef, store: &Store) -> Result<Self, VolumeError> {
         let mut head = current_head(store).await?;
         for _ in 0..ATTEMPTS_MAX {
@@ -34,21 +36,31 @@ impl StoredView {
             tails.catch_up(store).await?;
             let later = current_head(store).await?;
             check_same_volume(&head, &later)?;
-            if tails.are_whole(&head, &later) {
-                let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
-                let reader = Reader::new(host.clone(), store.clone(), None, head.framing(), cache);
-                return Ok(Self { head, reader, tails });
+            if tails.are_whole(&later) {
+                return Ok(Self::new(host, store, head, tails));
             }
             head = later;
         }
         Err(VolumeError::Busy)
     }
 
-    /// The same for a job that cannot report damage and carry on. It fails unless the lanes are whole.
+    /// It is of a state that really was. If several mounts keep committing, it waits for the next point.
+    pub(crate) async fn take_moment(host: &HostRef, store: &Store) -> Result<Self, VolumeError> {
+        let Found { head, tails, .. } = moment::find(store, current_head(store).await?).await?;
+        Ok(Self::new(host, store, head, tails))
+    }
+
+    fn new(host: &HostRef, store: &Store, head: Head, tails: Tails) -> Self {
+        let cache = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
+        let reader = Reader::new(host.clone(), store.clone(), None, head.framing(), cache);
+        Self { head, reader, tails }
+    }
+
+    /// A moment, for a job that cannot report damage and carry on. It fails unless the lanes are whole.
     pub(crate) async fn take_whole(store: &Store) -> Result<Self, VolumeError> {
         let mut attempts = Attempts::default();
         loop {
-            let view = Self::take(store.host(), store).await?;
+            let view = Self::take_moment(store.host(), store).await?;
             let problems = view.problems();
             let Some(first) = problems.first() else { return Ok(view) };
             if !attempts.should_repeat(store, &view, &problems).await? {

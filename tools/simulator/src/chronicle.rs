@@ -12,7 +12,7 @@ use std::fmt::{self, Write};
 use std::sync::Once;
 use std::time::Duration;
 
-use tarn_format::{BatchId, Ino, WriterId};
+use tarn_format::{BatchId, ForkId, Head, Ino, WriterId};
 use tarn_fs::Writes;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -40,6 +40,8 @@ pub(crate) struct Chronicle {
     pub(crate) lines: Vec<Line>,
     /// Each writer's last batch that any steward has called durable.
     pub(crate) published: BTreeMap<WriterId, u64>,
+    /// What each point of the first volume has, by its number.
+    pub(crate) points: BTreeMap<u64, Glimpse>,
     /// What went wrong in ways that need no judge.
     pub(crate) violations: Vec<String>,
     began: Option<Instant>,
@@ -129,6 +131,15 @@ pub(crate) fn has_changed_within(process: ProcessId, period: Duration) -> bool {
 pub(crate) fn has_joined_since(position: usize) -> bool {
     let is_join = |event: &Event| matches!(event.fact, Fact::Joined(_));
     CURRENT.with_borrow(|chronicle| chronicle.history.iter().skip(position).any(is_join))
+}
+
+/// Notes that `head` has been stored.
+pub(crate) fn note_head(head: &Head) {
+    let is_point = head.is_dated() && head.fork_id() == ForkId::default();
+    let Some(history) = head.history.as_ref().filter(|_| is_point) else { return };
+    let listed = head.members.iter().map(|it| (it.writer, it.checkpointed_sequence)).collect();
+    let point = Glimpse { listed, next_writer: head.next_writer };
+    CURRENT.with_borrow_mut(|it| _ = it.points.entry(history.number).or_insert(point));
 }
 
 pub(crate) fn violation(text: String) {

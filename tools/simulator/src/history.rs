@@ -125,7 +125,7 @@ pub(crate) struct Returned {
     pub(crate) ended: Option<(usize, Duration)>,
 }
 
-/// The batches that a read-only mount has found in the store.
+/// The batches that a read-only mount has found in the store, or that a point has.
 #[derive(Clone, Debug)]
 pub(crate) struct Glimpse {
     /// The last of each listed writer.

@@ -8,6 +8,7 @@ mod directories;
 mod durability;
 mod lapses;
 mod locks;
+mod moments;
 mod progress;
 mod publishing;
 mod sharing;
@@ -41,6 +42,7 @@ pub(crate) fn judge(chronicle: &Chronicle) -> Vec<String> {
         ("lapse", lapses::judge(chronicle)),
         ("directory times", directories::judge(chronicle)),
         ("locks", locks::judge(chronicle)),
+        ("moments", moments::judge(chronicle)),
         ("progress", progress::judge(chronicle)),
     ];
     let describe = |(name, verdict): (&str, Verdict)| {

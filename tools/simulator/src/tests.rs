@@ -23,6 +23,7 @@ mod late_puts;
 mod limits;
 mod machines;
 mod marks;
+mod moments;
 mod neglect;
 mod newcomers;
 mod operations;

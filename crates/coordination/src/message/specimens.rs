@@ -174,6 +174,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Expulsion(Expulsion { address: "here".into(), before: WRITER }),
         ToSteward::KeptFor { link: 6, ticket: 7 },
         ToSteward::Save(Question { is_for_all: Some(true), ..QUESTION }),
+        ToSteward::SoFar { question: 6, slot: 7 },
         ToSteward::HasWatches(true),
         ToSteward::Previews(vec![loose().remove(0).batch]),
     ]
@@ -252,6 +253,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Saved(QUESTION, true),
         ToMount::Expelled,
         ToMount::KeepFor { link: 6, keep: Keep { batches: loose(), receipt: Some(7) } },
+        ToMount::HowFar { question: 6, pauses: true },
         ToMount::WantsPreviews(true),
         ToMount::Previews(vec![loose().remove(0).batch]),
     ]

@@ -205,6 +205,7 @@ impl Shared {
             previews: Default::default(),
             previewed_ticket: None,
             copies: Copies::default(),
+            paused_until: Moment::default(),
             holdings: std::mem::take(&mut writer.retained).resumed(state.now),
             requests: BTreeMap::new(),
             recalls: Vec::new(),

@@ -6,13 +6,14 @@ use tarn_estate::{Estate, Section};
 use tarn_format::{DurableBatch, LooseBatch, ObjectId, WriterId, segment};
 use tarn_host::{Moment, Task};
 use tarn_store::Created;
+use tokio::time::timeout;
 
 use super::own_lane::Contents;
 use super::shared::Shared;
 use super::state::State;
 use super::writer::Writer;
 use crate::message::ToSteward;
-use crate::timing::RESPITE;
+use crate::timing::{HICCUP, RESPITE};
 
 impl Shared {
     pub(super) fn append_segment(
@@ -72,7 +73,17 @@ impl Shared {
         match created {
             Created::Won => {
                 self.reader.remember(object, body);
-                self.with_state(|state| self.landed(state, writer, slot, batches));
+                let mut batches = Some(batches);
+                let mut land = |state: &mut State| {
+                    batches.take().map(|batches| self.landed(state, writer, slot, batches))
+                };
+                let unless_paused = self.until(|state| {
+                    let is_paused = state.session.as_ref().is_some_and(|it| state.now < it.paused_until);
+                    if is_paused { None } else { land(state) }
+                });
+                if timeout(HICCUP, unless_paused).await.is_err() {
+                    self.with_state(land);
+                }
             }
             Created::Taken(_) => {
                 tracing::debug!("found a seal at {object}");

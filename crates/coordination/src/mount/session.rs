@@ -53,6 +53,8 @@ pub(super) struct Session {
     /// While it wants this mount's previews, the ticket of the last.
     pub(super) previewed_ticket: Option<u64>,
     pub(super) copies: Copies,
+    /// Until when the steward would have this mount's lane get no further.
+    pub(super) paused_until: Moment,
 
     pub(super) holdings: Holdings,
     pub(super) requests: BTreeMap<u64, Request>,

@@ -7,6 +7,7 @@ mod checkpointing;
 mod collection;
 mod compaction;
 mod context;
+mod dating;
 mod garbage;
 mod neglect;
 mod requests;
@@ -15,7 +16,7 @@ mod weighing;
 
 use std::collections::BTreeSet;
 
-use tarn_format::{BatchId, Garbage, Head, Manifest, Member, ObjectId, Place, Purge};
+use tarn_format::{BatchId, Garbage, Head, History, Manifest, Member, ObjectId, Place, Purge};
 use tarn_host::Moment;
 use tarn_upkeep::{Revision, Upkeep, UpkeepError, record};
 
@@ -23,6 +24,7 @@ use self::checkpointing::Checkpointing;
 use self::collection::{Collections, Pass};
 use self::compaction::{Compaction, must_spare_orphans};
 pub(super) use self::context::Context;
+use self::dating::Dating;
 use self::garbage::{GarbageList, slots_except};
 use self::neglect::Neglect;
 use self::requests::Requests;
@@ -47,8 +49,7 @@ pub(super) struct Chores {
     /// The committed head's index has been the same since this revision, or earlier.
     index_revision: u64,
     staged: Option<PendingRevision>,
-    /// Whether the next head's index has only some of a recovered tail.
-    is_no_moment: bool,
+    pub(super) dating: Dating,
     checked_at: Moment,
     checkpointing: Checkpointing,
     pub(super) compaction: Compaction,
@@ -78,7 +79,7 @@ impl Chores {
             // Taking over changed nothing but the steward.
             index_revision: head.revision - 1,
             staged: None,
-            is_no_moment: false,
+            dating: Dating::new(now),
             checked_at: Moment::default(),
             checkpointing: Checkpointing::new(now),
             compaction: Compaction::idle(now),
@@ -181,6 +182,9 @@ impl Chores {
         self.dismiss_checkpointed_members(context);
         self.thinning.start_if_due(&self.manifest, context.actions);
         self.advance_weighing(context);
+        if self.dating.advance(&mut self.thinning.history, context) {
+            record_soon(context);
+        }
         if !self.index_is_settled() {
             return;
         }
@@ -208,8 +212,16 @@ impl Chores {
                 None => {}
             }
         }
-        let is_requested =
-            self.requests.advance(context) | self.checkpointing.is_still_wanted(context);
+        let is_undated = self.thinning.history.time == History::UNDATED;
+        let is_being_dated = is_undated && self.dating.is_pending();
+        let wants_point = (self.requests.advance(context) || is_undated && self.dating.is_due(now))
+            && !is_being_dated;
+        let is_requested = self.checkpointing.is_still_wanted(context)
+            || wants_point && !context.is_all_checkpointed()
+            || self.dating.is_pausing();
+        if wants_point && !is_requested && is_undated && self.dating.may_try_again(now) {
+            self.dating.begin(context);
+        }
         if !is_requested && now - self.checked_at < timing::MOMENT {
             return;
         }
@@ -222,6 +234,7 @@ impl Chores {
         }
         if now >= self.checkpointing.not_before
             && (is_requested || self.checkpointing.is_due(context))
+            && (!wants_point || self.dating.prepare(context))
         {
             self.start_checkpoint(context);
         }
@@ -252,6 +265,7 @@ impl Chores {
     }
 
     pub(super) fn start_checkpoint(&mut self, context: &mut Context) {
+        self.dating.begin(context);
         self.checkpointing.start(self.manifest.clone(), self.compaction.frozen_runs(), context);
     }
 
@@ -302,6 +316,7 @@ impl Chores {
                 self.thinning.failed();
                 tracing::error!("a thinning of the history failed: {error}");
             }
+            Finished::Look(look) => self.dating.note_look(look, context),
             Finished::Weighing(weighed) => {
                 let complain =
                     |error: &_| tracing::warn!("cannot weigh what a crash left: {error}");
@@ -332,11 +347,10 @@ impl Chores {
         watermarks: Vec<Watermark>,
         context: &mut Context,
     ) {
-        revision.replaces_no_moment = self.is_no_moment;
-        self.is_no_moment = batches < self.checkpointing.recovered
-            && (self.is_no_moment || revision.changed.is_some());
-        let replaced = (&self.manifest, &self.stranded);
+        let (replaced, is_new) = ((&self.manifest, &self.stranded), revision.changed.is_some());
         record(&mut self.thinning.history, context.renewal.head(), replaced, &mut revision);
+        self.dating.note_staged(batches, is_new, &mut self.thinning.history);
+        self.dating.advance(&mut self.thinning.history, context);
         let Revision { manifest, garbage, stranded, cleared, .. } = revision;
         let (mut slots, objects) = (Vec::new(), garbage.into_keys().collect());
         for watermark in &watermarks {

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use super::job::{Action, Event, Finished, Job, Summoned, Wanted};
+use super::job::{Action, Event, Finished, Job, Look, Summoned, Wanted};
 use super::{End, Facts, Steward, Term};
 use crate::head::{self, Precedence, Swap};
 use crate::lane::{Lane, Mandate, SlotsRead};
@@ -233,6 +233,7 @@ impl Driver {
         let now = host.now();
         Facts {
             now,
+            clock: store.clock(),
             lag: behind_since.map_or(Duration::ZERO, |since| now - since),
             is_cut_off_from_log: store.is_cut_off_from_log(),
             is_log_swamped: store.is_log_swamped(),
@@ -288,6 +289,10 @@ impl Driver {
                     None => self.lane(writer).seal(first, surveyed).await,
                 };
                 Event::LaneRead { writer, slots }
+            }
+            Job::LookAtSlot { writer, slot, question } => {
+                let is_further = self.lane(writer).has_segment(slot).await.ok();
+                Event::Chore(Finished::Look(Look { writer, question, is_further }))
             }
             Job::Swap { version, mut next } => {
                 next.steward.iter_mut().for_each(|it| it.address = setup.network.address());

@@ -90,6 +90,15 @@ pub(crate) enum Finished {
     Compaction(Result<Box<Compacted>, UpkeepError>),
     Thinning(Result<Box<Thinned>, UpkeepError>),
     Weighing(Result<Weighed, UpkeepError>),
+    Look(Look),
+}
+
+/// What came of a [`Job::LookAtSlot`].
+pub(crate) struct Look {
+    pub(super) writer: WriterId,
+    pub(super) question: u64,
+    /// Whether the slot has a segment, if the store has said.
+    pub(super) is_further: Option<bool>,
 }
 
 /// Work that needs the network or the store, and reports back with an [`Event`].
@@ -125,6 +134,12 @@ pub(super) enum Job {
         first: u64,
         end: Option<LaneEnd>,
         surveyed: Option<Slots>,
+    },
+    /// Find out whether a slot has a segment, in place of its writer's answer to `question`.
+    LookAtSlot {
+        writer: WriterId,
+        slot: u64,
+        question: u64,
     },
     Swap {
         version: Version,

@@ -144,5 +144,6 @@ impl Event {
         self.is_about_copies()
             || matches!(message, Acquire { .. } | Release { .. } | Offer(_) | Stored(_))
             || matches!(message, Announce { .. } | Heeded { .. } | Open { .. } | Heartbeat(_))
+            || matches!(message, ToSteward::SoFar { .. })
     }
 }

@@ -121,6 +121,8 @@ pub(crate) struct Term {
 #[derive(Clone, Copy)]
 struct Facts {
     now: Moment,
+    /// The store's time, by which points are dated.
+    clock: Millis,
     is_cut_off_from_log: bool,
     is_log_swamped: bool,
     /// How many times as often commits may be sent as to an ordinary bucket.
@@ -146,6 +148,7 @@ enum End {
 /// [`Self::poll_action`] returns.
 struct Steward {
     now: Moment,
+    clock: Millis,
     is_cut_off_from_log: bool,
     is_log_swamped: bool,
     commit_tempo: u32,
@@ -212,10 +215,11 @@ struct Steward {
 
 impl Steward {
     fn new(facts: Facts, term: Term, luck: u64) -> Self {
-        let Facts { now, is_cut_off_from_log, is_log_swamped, commit_tempo, .. } = facts;
+        let Facts { now, clock, is_cut_off_from_log, is_log_swamped, commit_tempo, .. } = facts;
         let Term { current, sent, claim, shares_lane, deputy, memoirs } = term;
         let mut steward = Self {
             now,
+            clock,
             is_cut_off_from_log,
             is_log_swamped,
             commit_tempo,
@@ -270,6 +274,7 @@ impl Steward {
     fn handle(&mut self, facts: Facts, events: impl IntoIterator<Item = Event>) -> Result<(), End> {
         Facts {
             now: self.now,
+            clock: self.clock,
             is_cut_off_from_log: self.is_cut_off_from_log,
             is_log_swamped: self.is_log_swamped,
             commit_tempo: self.commit_tempo,
@@ -475,6 +480,7 @@ impl Steward {
     fn with_chores<T>(&mut self, act: impl FnOnce(&mut Chores, &mut Context) -> T) -> T {
         let mut context = Context {
             now: self.now,
+            clock: self.clock,
             retiring_since: self.retirement.as_ref().map(|retirement| retirement.began),
             peers: &mut self.peers,
             ledger: &mut self.ledger,

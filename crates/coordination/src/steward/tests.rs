@@ -245,6 +245,7 @@ impl Rig {
 fn facts(now: Moment) -> Facts {
     Facts {
         now,
+        clock: 1 + now.0.as_millis() as u64,
         is_cut_off_from_log: false,
         is_log_swamped: false,
         commit_tempo: 1,

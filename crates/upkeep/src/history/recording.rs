@@ -36,7 +36,7 @@ pub fn record(
     if let Some(Changed { at, inodes }) = revision.changed.take() {
         let point = history.latest(replaced, stranded, at);
         (history.number, history.time) = (point.number + 1, point.until);
-        if history.keep_seconds > 0 && !revision.replaces_no_moment {
+        if history.keep_seconds > 0 && point.time != History::UNDATED {
             history.recent.points.push(Point { next: Some((history.number, inodes)), ..point });
         }
     }

@@ -109,7 +109,7 @@ impl Unfinished {
                 && has_same_ancestors(&parents_url, parent, later)
         };
         let version = loop {
-            match try_join(source.pin(&tails, id, url), claim.version()).await {
+            match try_join(source.pin(&mut Tails::of(parent), id, url), claim.version()).await {
                 Ok(((pinned, _), version)) if is_unchanged(&pinned) => break version,
                 Ok(_) => return Err(VolumeError::Overtaken),
                 Err(VolumeError::Head(HeadError::Retired | HeadError::StandIn(_))) => {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::content::Origin;
 use super::{
     Action, Event, Fault, FaultKind, Hearing, Inspection, Manner, Mode, Notice, Operation,
     OperationId, Outcome, SECOND, SURVEYOR, SessionId, Time,
@@ -92,6 +93,7 @@ impl History {
         history.note_lifetimes();
         history.infer_kills();
         history.infer_absences();
+        history.narrow_forks();
         history.operations.sort_by_key(|operation| operation.start);
         history.note_what_was_saved();
         Ok(history)
@@ -142,6 +144,34 @@ impl History {
                     in_force: lifetime.last_seen,
                     ended: lifetime.last_seen,
                 });
+            }
+        }
+    }
+
+    /// The survey of a fork is recorded as having run all through its command. But a fork is of one moment, which is no
+    /// earlier than the last write that it shows. So it owes whatever any mount had confirmed before that began.
+    fn narrow_forks(&mut self) {
+        let starts: HashMap<_, _> = self.operations.iter().map(|it| (it.id, it.start)).collect();
+        let is_in_fork = |it: &Operation| {
+            let spans = |fault: &Fault| it.start <= fault.began && fault.ended <= it.end;
+            it.node() == SURVEYOR
+                && self.faults.iter().any(|fault| fault.kind == FaultKind::Fork && spans(fault))
+        };
+        let mut moments = HashMap::<SessionId, Time>::new();
+        for reader in self.operations.iter().filter(|it| is_in_fork(it)) {
+            let Outcome::Contents(pieces) = &reader.outcome else { continue };
+            for piece in pieces {
+                if let Origin::Write(id, _) = piece.origin
+                    && let Some(start) = starts.get(&id)
+                {
+                    let moment = moments.entry(reader.id.session()).or_insert(*start);
+                    *moment = (*start).max(*moment);
+                }
+            }
+        }
+        for operation in &mut self.operations {
+            if let Some(moment) = moments.get(&operation.id.session()) {
+                operation.start = (*moment).clamp(operation.start, operation.end);
             }
         }
     }

@@ -521,3 +521,21 @@ fn a_failed_inspection_breaks_its_promise() {
         });
     }
 }
+
+#[test]
+fn a_fork_has_no_later_write_without_an_earlier_one_of_another_mount() {
+    assert_breaks(&[Durable, Visible, Forks], |story, wrong| {
+        let old = story.done(0, "data", OVERWRITE);
+        let began = story.seconds;
+        story.fault(FaultKind::Fork, 0, 10);
+        story.rewind(10);
+        let (new, done) = (story.done(0, "data", OVERWRITE), story.done(1, "done", OVERWRITE));
+        for (path, write) in [("data", if wrong { old } else { new }), ("done", done)] {
+            story.seconds = began;
+            story.read(SURVEYOR, path, &[whole(write)]);
+            if let Some(Event::Ended { at, .. }) = story.events.last_mut() {
+                *at = (began + 10) * SECOND;
+            }
+        }
+    });
+}

@@ -194,7 +194,9 @@ impl Bucket {
         match write {
             Write::Put(key, body, condition) => {
                 let is_seal = is_seal(&key, &body);
+                let head = (key == Head::KEY).then(|| Head::decode(&body).ok()).flatten();
                 let version = self.objects.put(&key, body, condition).await?;
+                head.iter().for_each(chronicle::note_head);
                 if self.written_at.lock().insert(key, Instant::now()).is_some() && is_seal {
                     tracing::info!("a seal has landed in a deleted slot");
                 }

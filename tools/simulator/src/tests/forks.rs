@@ -63,7 +63,7 @@ impl Family {
     }
 
     /// Fails only if the store does. Any problem is a violation, unless the fork is being destroyed.
-    async fn outline(self: &Arc<Self>, url: &str) -> Result<Outline, VolumeError> {
+    pub(super) async fn outline(self: &Arc<Self>, url: &str) -> Result<Outline, VolumeError> {
         let store = self.calm_store(url);
         let report = tarn_volume::fsck(store.host().clone(), store, Depth::Data).await?;
         if !report.problems.is_empty() && self.living.lock().contains_key(url) {

@@ -92,7 +92,7 @@ impl Checkpointing {
         let tail = context.ledger.tail();
         // If a fast log is lost, the index is all that is left, so it must be a moment.
         let least = if context.renewal.head().log.is_some() { self.recovered } else { 0 };
-        let count = self.limit.unwrap_or_else(|| part_length(tail).max(least)).min(tail.len());
+        let count = self.limit.unwrap_or_else(|| part_length(tail).max(least)).min(self.left);
         self.left = if self.limit.take().is_some() { 0 } else { self.left.saturating_sub(count) };
         tracing::debug!(count, left = self.left, "starting a checkpoint");
         self.running = Some(context.actions.start(Job::Checkpoint {

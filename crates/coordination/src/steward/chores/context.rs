@@ -1,6 +1,6 @@
 //! The other parts of the steward, as the chores see them.
 
-use tarn_format::Member;
+use tarn_format::{Member, Millis};
 use tarn_host::Moment;
 
 use crate::steward::job::Actions;
@@ -15,6 +15,7 @@ const HANDOVER_SLOTS_MAX: u64 = 40;
 
 pub(in crate::steward) struct Context<'a> {
     pub now: Moment,
+    pub clock: Millis,
     /// Since when the steward's own mount has been leaving.
     pub retiring_since: Option<Moment>,
     pub peers: &'a mut Peers,

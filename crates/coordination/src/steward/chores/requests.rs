@@ -10,7 +10,7 @@ use crate::timing::CHECKPOINT_REQUEST;
 #[derive(Default)]
 pub(in crate::steward) struct Requests(Vec<Request>);
 
-/// A caller who is waiting until the head's index holds `segments`.
+/// A caller who is waiting until the head's index is dated, and holds `segments`.
 struct Request {
     segments: Vec<ObjectId>,
     caller: Sender,
@@ -23,12 +23,12 @@ impl Requests {
         self.0.push(Request { segments, caller, expires_at });
     }
 
-    /// Answers the requests that the head fulfils, and says whether a checkpoint now would fulfil
+    /// Answers the requests that the head fulfils, and says whether a point now would fulfil
     /// another. The caller has found its segments in the store, so their writers may have yet to report them.
     pub(super) fn advance(&mut self, context: &Context) -> bool {
         let (head, now) = (context.renewal.head(), context.now);
         self.0.retain(|Request { segments, caller, expires_at }| {
-            let is_fulfilled = !segments.iter().any(|segment| head.is_in_tail(*segment));
+            let is_fulfilled = head.is_dated() && !segments.iter().any(|segment| head.is_in_tail(*segment));
             if is_fulfilled {
                 caller.send(&true);
             }
@@ -41,6 +41,5 @@ impl Requests {
             _ => true,
         };
         self.0.iter().any(|request| request.segments.iter().all(is_reported))
-            && !context.is_all_checkpointed()
     }
 }
