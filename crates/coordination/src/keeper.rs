@@ -1,7 +1,13 @@
-//! Who keeps the second copy of a mount's changes.
+//! Who keeps the second copy of a mount's changes, and who waits for a mount that has none.
 //!
-//! That is the steward, except for the steward's own mount, for which the steward picks a *deputy*. A copy must be in
-//! a socket before its call returns, so that mount writes to the deputy's link itself.
+//! 1. **While a writable mount is at work on another machine, a change returns only once it is on two machines, or in
+//!    the store.** The steward keeps the copies. Those of its own machine go to a *deputy* on another, or to nobody.
+//! 2. **A keeper gives up no copy that is not durable.** It stores it, or passes it to the next steward or to its own heir.
+//! 3. **If all the writable mounts are on one machine, and that answers, a mount that arrives or wakes waits out their
+//!    lease** (`election/watch.rs`). It has no copy to bring. Nor has a read-only mount, which so does not count.
+//!
+//! A burst is the one exception to the first. A copy must be in a socket before its call returns, so the
+//! steward's own mount writes to the deputy's link itself.
 
 use std::sync::Arc;
 
@@ -14,7 +20,7 @@ use crate::message::WeakSender;
 pub(crate) enum Keeper {
     /// There is no other mount, which could go on without this one's changes.
     Needless,
-    /// There is, but none has a link. Only the store will do.
+    /// There is, but none that may keep them has a link. Only the store will do.
     #[default]
     Missing,
     /// A keeper with another `number` may have none of the earlier copies.

@@ -82,6 +82,8 @@ pub enum Section {
     Commits = 48,
     /// What this mount has marked a file for, and a loss that it has yet to mark, by the inode.
     Marks = 55,
+    /// The second copies that the mount keeps for others, from just before an upgrade. There is at most one.
+    Copies = 61,
     // 63 has been used.
     /// A thread whose call the kernel has started again, by its id.
     SecondTry = 79,

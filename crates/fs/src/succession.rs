@@ -67,6 +67,11 @@ impl Succession {
         Ok(self.context.mount.clear_fast_log().await?)
     }
 
+    /// Leaves an heir the second copies that this mount keeps for others, for as long as the result lasts.
+    pub async fn bequeath_copies(&self) -> impl Send + use<> {
+        self.context.mount.bequeath_copies().await
+    }
+
     /// Fails if the volume has been replaced, rolled back or given another log, so that no heir would start.
     pub async fn require_same_volume(&self) -> Result<(), MountError> {
         self.context.mount.require_same_volume().await

@@ -101,6 +101,7 @@ impl Succession {
             )
             .hint("End its programs, and run `tarn rejoin` first."));
         }
+        let _copies = self.testator.bequeath_copies().await;
         self.testator.leave(bequest)?;
         tracing::info!("handing over to a new daemon");
         if self.is_in_foreground {

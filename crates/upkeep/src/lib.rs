@@ -90,15 +90,7 @@ impl Revision {
     /// A revision that changes no run.
     pub fn keeping(manifest: Manifest) -> Self {
         let (garbage, new_packs, changed, scrubbed_for, stranded, cleared) = Default::default();
-        Self {
-            manifest,
-            garbage,
-            new_packs,
-            changed,
-            scrubbed_for,
-            stranded,
-            cleared,
-        }
+        Self { manifest, garbage, new_packs, changed, scrubbed_for, stranded, cleared }
     }
 }
 

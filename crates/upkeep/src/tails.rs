@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tarn_format::{BatchId, Damaged, DurableBatch, Framing, Head, Member, ObjectId, WriterId, segment};
+use tarn_format::{
+    BatchId, Damaged, DurableBatch, Framing, Head, Member, ObjectId, WriterId, segment,
+};
 use tarn_store::{Store, StoreError};
 
 const READS_MAX: usize = 16;
@@ -99,7 +101,8 @@ impl Tails {
             self.lanes.iter().map(|lane| (lane.member.writer, lane.member.checkpointed_sequence)),
         );
         last.extend(self.batches().map(|it| (it.batch.id.writer, it.batch.id.sequence)));
-        let is_within = |it: &Member| it.checkpointed_sequence <= *last.get(&it.writer).unwrap_or(&0);
+        let is_within =
+            |it: &Member| it.checkpointed_sequence <= *last.get(&it.writer).unwrap_or(&0);
         later.is_dated() || self.are_whole(later) && later.members.iter().all(is_within)
     }
 

@@ -33,7 +33,9 @@ impl Points {
             store.clock().saturating_sub((store.host().now() - began).as_millis() as Millis);
         let mut head = Head::decode(&stored.bytes)?;
         let age = stored.age.unwrap_or_default().as_millis() as Millis + AGE_STEP;
-        let undated_since = (head.history.is_none() || !head.is_dated() && head.is_all_checkpointed()).then(|| asked_at.saturating_sub(age));
+        let undated_since = (head.history.is_none()
+            || !head.is_dated() && head.is_all_checkpointed())
+        .then(|| asked_at.saturating_sub(age));
         loop {
             begin_history(&mut head, store);
             let history = history_of(&head);
@@ -52,7 +54,12 @@ impl Points {
     /// Oldest first. The last is the volume as of its last checkpoint, if that is dated.
     pub fn iter(&self) -> impl Iterator<Item = Point> {
         let latest = self.history.latest(&self.head.manifest, &self.head.stranded, Millis::MAX);
-        self.timeline.points.iter().cloned().chain([latest]).filter(|it| it.time != History::UNDATED)
+        self.timeline
+            .points
+            .iter()
+            .cloned()
+            .chain([latest])
+            .filter(|it| it.time != History::UNDATED)
     }
 
     /// Fails unless they are of the volume that had `head`.
@@ -96,7 +103,13 @@ pub async fn open_point(store: &Store, time: Millis) -> Result<(Store, Millis), 
         return Err(VolumeError::FutureTime);
     }
     let has_stood = points.undated_since.is_some_and(|since| since <= time);
-    let dated = |it: Point| if has_stood && it.number == points.history.number { Point { time: it.time.min(time), ..it } } else { it };
+    let dated = |it: Point| {
+        if has_stood && it.number == points.history.number {
+            Point { time: it.time.min(time), ..it }
+        } else {
+            it
+        }
+    };
     let earlier = points.iter().map(dated).filter(|point| point.time <= time);
     let point = earlier.max_by_key(|point| point.time).ok_or(VolumeError::NoPoint)?;
     let time = point.time;

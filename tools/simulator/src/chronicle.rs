@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tarn_format::{BatchId, ForkId, Head, Ino, WriterId};
 use tarn_fs::Writes;
+use tarn_host::machine_of;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tracing::field::{Field, Visit};
@@ -40,6 +41,8 @@ pub(crate) struct Chronicle {
     pub(crate) lines: Vec<Line>,
     /// Each writer's last batch that any steward has called durable.
     pub(crate) published: BTreeMap<WriterId, u64>,
+    /// The machine of each mount.
+    pub(crate) machines: BTreeMap<ProcessId, String>,
     /// What each point of the first volume has, by its number.
     pub(crate) points: BTreeMap<u64, Glimpse>,
     /// What went wrong in ways that need no judge.
@@ -131,6 +134,10 @@ pub(crate) fn has_changed_within(process: ProcessId, period: Duration) -> bool {
 pub(crate) fn has_joined_since(position: usize) -> bool {
     let is_join = |event: &Event| matches!(event.fact, Fact::Joined(_));
     CURRENT.with_borrow(|chronicle| chronicle.history.iter().skip(position).any(is_join))
+}
+
+pub(crate) fn note_address(process: ProcessId, address: &str) {
+    CURRENT.with_borrow_mut(|it| it.machines.insert(process, machine_of(address).to_owned()));
 }
 
 /// Notes that `head` has been stored.
@@ -257,7 +264,7 @@ impl Chronicle {
             text if text.contains("a silent writer has yet to store") => {
                 self.record(process, Fact::Withheld)
             }
-            text if text.starts_with("the volume's only mount has stalled") => {
+            text if text.starts_with("the volume's only machine has stalled") => {
                 self.record(process, Fact::FoundLoneStall)
             }
             text if text.starts_with("this mount has lapsed") => self.record(process, Fact::Lapsed),

@@ -151,7 +151,7 @@ pub(crate) enum Fact {
     Unattended,
     /// The calls of such a mount wait for a writer that may have changes to store.
     Withheld,
-    /// A mount that is starting has found the only other one stalled, and gives it its lease.
+    /// A mount that is starting or waking has found the steward stalled, with no writer on another machine, and gives it its lease.
     FoundLoneStall,
     /// A steward has said goodbye to it, and it is no longer this writer.
     Dismissed(WriterId),

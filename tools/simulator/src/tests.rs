@@ -19,6 +19,7 @@ mod handovers;
 mod history;
 mod holders;
 mod joins;
+mod keepers;
 mod late_puts;
 mod limits;
 mod machines;

@@ -122,6 +122,7 @@ impl World {
             life: Default::default(),
         });
         nodes.push(node.clone());
+        chronicle::note_address(id, &node.address);
         if role == Role::ReadOnlyMount {
             chronicle::record(id, Fact::MountedReadOnly);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tarn_format::{Epoch, Head};
-use tarn_host::Moment;
+use tarn_host::{Moment, machine_of};
 
 use super::{Facts, Succession};
 use crate::MountError;
@@ -30,7 +30,7 @@ pub(super) struct Watch {
     connected_in: Epoch,
     /// Whether its machine has taken one.
     has_knocked: bool,
-    /// Whether it has, and this is a new writable mount, whose programs could use a stalled steward's keys.
+    /// Whether it has, and this is a new or waking writable mount, whose programs could use a stalled steward's keys.
     may_wait: bool,
     /// Whether the log has said why it waits.
     has_explained: bool,
@@ -104,7 +104,7 @@ impl Watch {
     fn explain_wait(&mut self) {
         if self.awaits_lone_steward() && !std::mem::replace(&mut self.has_explained, true) {
             tracing::warn!(
-                "the volume's only mount has stalled, and may get up to 30 s to come back"
+                "the volume's only machine has stalled, and may get up to 30 s to come back"
             );
         }
     }
@@ -210,8 +210,11 @@ impl Watch {
         // A live steward renews the head briskly only while it has reason to: a listed mount is in
         // use or has gone silent, or a newcomer has asked to join. So a head that stands still
         // proves nothing until this mount has given it such a reason.
-        // A mount that has slept waits no longer than an awake one, for a process that does not take its call.
-        let is_ignored = facts.has_woken && self.has_knocked && !self.steward_is_alive();
+        // A mount that has slept waits no longer than an awake one, for a process that does not take its call. But it has kept no copies.
+        let is_ignored = facts.has_woken
+            && self.has_knocked
+            && !self.steward_is_alive()
+            && !self.awaits_lone_steward();
         let called_at = self.connected_at.or(is_ignored.then_some(self.steward_seen_at));
         let urged_since = self.wanting_since(facts).or(called_at);
         // A steward that is cut off from some mounts stops renewing so that one of those replaces
@@ -233,7 +236,7 @@ impl Watch {
             // A renewal that is overdue is sent as soon as the store is back.
             None => {
                 // A steward whose machine answers, or that has been seen at work, may only have stalled, and so it gets as
-                // long as an idle one. If it was at work alone, its last changes have no second copy, and it gets its lease.
+                // long as an idle one. If no other machine can have its last changes, it gets its lease.
                 let has_vanished =
                     steward.is_brisk && !self.has_knocked && !self.steward_is_alive();
                 let interval = match facts.is_errand {
@@ -255,7 +258,7 @@ impl Watch {
     }
 
     fn awaits_lone_steward(&self) -> bool {
-        self.may_wait && self.current().is_some_and(|it| is_at_work_alone(&it.head))
+        self.may_wait && self.current().is_some_and(|it| has_no_distant_keeper(&it.head))
     }
 
     /// Since when a listed mount has been in use or unserved.
@@ -348,10 +351,11 @@ impl Watch {
     }
 }
 
-/// Whether the steward of `head` was in use, with no other mount to keep its second copies.
-fn is_at_work_alone(head: &Head) -> bool {
-    let at_work = head.members.iter().filter(|member| member.end.is_none());
-    head.steward.as_ref().is_some_and(|steward| steward.is_brisk) && at_work.count() == 1
+/// Whether `head` lists no mount on another machine that could bring its steward's second copies to a successor.
+fn has_no_distant_keeper(head: &Head) -> bool {
+    let Some(steward) = &head.steward else { return false };
+    let mut writers = head.live_members().filter(|member| !member.is_read_only);
+    writers.all(|member| machine_of(&member.address) == machine_of(&steward.address))
 }
 
 impl Sighting {

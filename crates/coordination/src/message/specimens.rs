@@ -71,6 +71,7 @@ fn roster() -> Roster {
         revivable: vec![WriterId(6)],
         has_strays: true,
         crashed: vec![WriterId(7)],
+        sealed: None,
     }
 }
 
@@ -254,6 +255,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Expelled,
         ToMount::KeepFor { link: 6, keep: Keep { batches: loose(), receipt: Some(7) } },
         ToMount::HowFar { question: 6, pauses: true },
+        ToMount::Roster(Roster { sealed: Some(vec![WriterId(4)]), ..roster() }),
         ToMount::WantsPreviews(true),
         ToMount::Previews(vec![loose().remove(0).batch]),
     ]

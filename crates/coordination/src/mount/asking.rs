@@ -104,9 +104,12 @@ impl Mount {
         // Steps are counted and not time, so that neither an outage nor a pause of this mount counts.
         let mut unanswered_for = Duration::ZERO;
         loop {
+            // One that is being suspended stays a member until its read lease has run out, which can take longer than `patience`.
+            let sealed = shared.state.read().roster.sealed.clone().unwrap_or_default();
             let standing = self.transact(|it| {
                 let is_away = |one: &Holder| {
-                    one.is_needed && it.is_listed(one.writer) && !it.is_live(one.writer)
+                    sealed.contains(&one.writer)
+                        || one.is_needed && it.is_listed(one.writer) && !it.is_live(one.writer)
                 };
                 let standing = (it.is_live(holder), it.is_listed(holder));
                 Ok::<_, Unavailable>((it.writer(), standing, all.iter().any(is_away)))

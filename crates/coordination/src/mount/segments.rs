@@ -78,7 +78,8 @@ impl Shared {
                     batches.take().map(|batches| self.landed(state, writer, slot, batches))
                 };
                 let unless_paused = self.until(|state| {
-                    let is_paused = state.session.as_ref().is_some_and(|it| state.now < it.paused_until);
+                    let is_paused =
+                        state.session.as_ref().is_some_and(|it| state.now < it.paused_until);
                     if is_paused { None } else { land(state) }
                 });
                 if timeout(HICCUP, unless_paused).await.is_err() {

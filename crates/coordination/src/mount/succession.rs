@@ -6,13 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
-use tarn_estate::{Estate, Id, Section, Unreadable};
+use tarn_estate::{Entry, Estate, Id, Section, Unreadable};
 use tarn_format::{BatchId, Ino, Key, LooseBatch, Seat, Term, WriterId};
 use tarn_host::{HostRef, Moment, Secret};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::in_use::Stake;
 use super::outbox::{Loss, Outbox};
@@ -20,11 +23,11 @@ use super::own_lane::{Contents, OwnLane};
 use super::shared::{Mount, Shared};
 use super::state::{EarlierLoss, State, Stop};
 use super::writer::{Life, Writer};
-use crate::MountError;
 use crate::head::{self, Precedence};
 use crate::message::{GENERATION_SHIFT, Stored};
 use crate::news::News;
 use crate::timing::{GRACE, HEARTBEAT, LEASE};
+use crate::{MountError, steward};
 
 /// How often a lapse may end.
 #[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
@@ -76,6 +79,18 @@ struct WriterRecord {
     #[n(9)] answered_at: Duration,
     /// Its last batch whose call may have returned.
     #[n(10)] promised: Option<u64>,
+}
+
+/// What [`Mount::bequeath_copies`] has done. Dropping it undoes that.
+struct BequeathedCopies {
+    shared: Arc<Shared>,
+    _entry: Entry,
+}
+
+impl Drop for BequeathedCopies {
+    fn drop(&mut self) {
+        self.shared.signs.has_stopped_keeping.store(false, Ordering::SeqCst);
+    }
 }
 
 pub(super) fn is_heir(estate: &Estate) -> bool {
@@ -131,6 +146,21 @@ impl Mount {
             news.into_iter()
                 .for_each(|(first, news)| writer.record_news(&state.estate, first, news));
         });
+    }
+
+    /// Leaves an heir the second copies that this mount keeps for others, and answers for no more until the result is dropped.
+    pub async fn bequeath_copies(&self) -> impl Send + use<> {
+        let (shared, (asker, answer)) = (self.shared.clone(), oneshot::channel());
+        let mut bequeathed = BequeathedCopies { shared, _entry: Entry::default() };
+        self.shared.signs.has_stopped_keeping.store(true, Ordering::SeqCst);
+        self.shared.tell_steward(steward::Event::Copies(asker));
+        // A steward that is stuck must not keep its daemon from being replaced.
+        let mut copies = timeout(GRACE, answer).await.ok().and_then(Result::ok).unwrap_or_default();
+        bequeathed._entry = self.shared.with_state(|state| {
+            copies.extend(state.kept.in_order());
+            state.estate.hold(Section::Copies, (), || (state.generation, copies))
+        });
+        bequeathed
     }
 
     /// Fails if an heir would find another volume than this mount's.
@@ -213,6 +243,10 @@ impl Shared {
             }
         };
         state.spells.send_replace(spells);
+        // A daemon of release 0.2.0 leaves an earlier one's entry as it is.
+        let copies = state.estate.take_one::<(u64, Vec<LooseBatch>)>(Section::Copies)?;
+        state.kept.add(copies.filter(|it| it.0 == state.generation).unwrap_or_default().1);
+        state.estate.remove(Section::Copies, ());
         state.generation += 1;
         state.link_number = state.generation << GENERATION_SHIFT;
         state.record_standing();

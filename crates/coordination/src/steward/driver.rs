@@ -27,14 +27,21 @@ pub(crate) struct StewardHandle {
     _task: Task,
 }
 
-/// What a mount's stewards show it of their work.
+/// What a mount and its stewards show each other without a message.
 #[derive(Clone, Default)]
 pub(crate) struct Signs {
     pub(crate) slots_read: SlotsRead,
     is_awaited: Arc<AtomicBool>,
+    /// The mount sets this as its daemon is about to be replaced.
+    pub(crate) has_stopped_keeping: Arc<AtomicBool>,
 }
 
 impl Signs {
+    /// Whether a second copy that comes now would be kept, and so may be answered.
+    pub(crate) fn is_keeping(&self) -> bool {
+        !self.has_stopped_keeping.load(Ordering::SeqCst)
+    }
+
     /// Whether a suspended mount has asked the latest to resume, and so may be waiting for a checkpoint.
     pub(crate) fn is_awaited(&self) -> bool {
         self.is_awaited.load(Ordering::Relaxed)
@@ -237,6 +244,7 @@ impl Driver {
             lag: behind_since.map_or(Duration::ZERO, |since| now - since),
             is_cut_off_from_log: store.is_cut_off_from_log(),
             is_log_swamped: store.is_log_swamped(),
+            is_keeping: self.signs.is_keeping(),
             commit_tempo: store.commit_tempo(),
         }
     }
@@ -250,7 +258,9 @@ impl Driver {
                     match message {
                         ToSteward::Keep(mut keep) if receipts.note_queued() => {
                             let receipt = keep.receipt.take();
+                            // In this order, a copy that is answered is ahead of `Event::Copies`.
                             if self.events.leave(heard(ToSteward::Keep(keep)))
+                                && self.signs.is_keeping()
                                 && let Some((ticket, answers)) = receipt.zip(answers.upgrade())
                             {
                                 answers.send_now(&ToMount::Kept(ticket));

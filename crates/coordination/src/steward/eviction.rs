@@ -189,6 +189,7 @@ impl Steward {
         peer.demands.clear();
         let seat = peer.record.seat;
         self.table.cancel_requests(seat);
+        self.has_new_roster = true;
         self.read_lane(writer, Duration::ZERO);
     }
 

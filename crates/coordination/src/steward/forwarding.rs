@@ -1,7 +1,7 @@
 //! Passing on the second copies of the mounts that share the steward's machine.
 //!
-//! That machine's end would take such a change together with its copy. So if the deputy is on another, the steward
-//! forwards each copy to it, after the offers on which that may depend, and answers the maker only when the deputy has.
+//! That machine's end would take such a change together with its copy. So while a writer is on another, the steward
+//! forwards each copy to its deputy there, after the offers on which that may depend, and answers the maker only when the deputy has.
 
 use tarn_format::{LooseBatch, WriterId};
 use tarn_host::{Moment, machine_of};
@@ -19,9 +19,7 @@ impl Steward {
             self.forwarded_offers = Dependencies::default();
         }
         let deputy = self.deputy_writer();
-        let machine = |writer| self.peers.get(writer).map(|it| machine_of(&it.record.address));
-        let own = self.peers.host.and_then(machine);
-        let exposed = own.filter(|_| deputy.is_some() && deputy.and_then(machine) != own);
+        let exposed = self.own_machine().filter(|_| self.has_distant_writer());
         let (mut changes, mut is_late) = (Vec::new(), false);
         for peer in self.peers.others() {
             let Some(link) = &peer.link else { continue };
@@ -43,7 +41,7 @@ impl Steward {
             if is_exposed {
                 let batches = peer.kept.iter().map(|(_, loose)| loose.clone()).collect();
                 self.forward(writer, Keep { batches, receipt });
-            } else if let Some(ticket) = receipt {
+            } else if let Some(ticket) = receipt.filter(|_| self.is_keeping) {
                 link.outgoing.answer(&ToMount::Kept(ticket));
             }
         }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tarn_chunks::ReadError;
 use tarn_format::{
-    DurableBatch, Epoch, Head, History, Ino, LaneEnd, Manifest, ObjectId, Place, WriterId,
+    DurableBatch, Epoch, Head, History, Ino, LaneEnd, LooseBatch, Manifest, ObjectId, Place,
+    WriterId,
 };
 use tarn_store::Version;
 use tarn_upkeep::{Compacted, Revision, Survey, Thinned, UpkeepError, Weighed};
@@ -24,6 +25,8 @@ pub(crate) enum Event {
     Status(Sender),
     /// A read-only mount asks whether any copy or offer here is not known to be durable.
     Unstored(Sender),
+    /// Its own mount is about to be replaced, and wants all that is not durable.
+    Copies(oneshot::Sender<Vec<LooseBatch>>),
     /// Its own mount would like to fall asleep.
     IsAtRest(oneshot::Sender<bool>),
     /// Somebody wants to be told when the index holds these segments.

@@ -1,4 +1,4 @@
-//! Keeping the mounts' second copies, and choosing the deputy that keeps those of the steward's own mount.
+//! Keeping the mounts' second copies, and choosing the deputy that keeps those of the steward's own mount ([the rule](crate::keeper)).
 //!
 //! A maker nearly always stores its batches itself, so a copy costs only memory. It becomes an offer if the maker is slow
 //! to, or may be lost, or this steward is about to go.
@@ -22,7 +22,7 @@ impl Steward {
         let peer = &mut self.peers[writer];
         peer.kept.extend(batches.into_iter().map(|loose| (self.now, loose)));
         peer.link.iter().for_each(|link| link.receipts.note_taken_in());
-        if let Some((ticket, outgoing)) = receipt.zip(peer.outgoing()) {
+        if let Some((ticket, outgoing)) = receipt.filter(|_| self.is_keeping).zip(peer.outgoing()) {
             outgoing.answer(&ToMount::Kept(ticket));
         }
     }
@@ -83,14 +83,17 @@ impl Steward {
 
     /// The deputy stays unless another is fitter, since a new one must be sent all that is not durable. Returns whether it is new.
     pub(super) fn appoint_deputy(&mut self) -> bool {
-        let Some(host) = self.peers.host.and_then(|host| self.peers.get(host)) else {
+        if self.own_machine().is_none() {
             return false;
-        };
-        let machine = machine_of(&host.record.address);
+        }
+        let needs_distant = self.has_distant_writer();
         let live = || self.peers.others().filter(|peer| peer.is_live());
         let is_lone = !live().any(|peer| peer.may_store);
         let present = live().filter(|it| it.standing == Standing::Present);
-        let candidates = present.filter(|peer| peer.may_store || is_lone);
+        let candidates = present.filter(|peer| match needs_distant {
+            true => self.is_distant_writer(peer),
+            false => peer.may_store || is_lone,
+        });
         let mut chosen = Vec::from_iter(candidates.filter_map(|it| Some((it, it.link.as_ref()?))));
         chosen.sort_by_cached_key(|(peer, _)| {
             // Under load any keeper is late now and then, and a new one must first catch up with every batch.
@@ -98,7 +101,7 @@ impl Steward {
             let is_late = peer.is_stuck
                 || peer.is_silent(self.now)
                 || peer.demands.get(&Demand::SignOfLife).copied().is_some_and(is_suspect);
-            (is_late, machine_of(&peer.record.address) == machine, !self.is_deputy(peer))
+            (is_late, !self.is_deputy(peer))
         });
         chosen.truncate(1);
         let keeper = match chosen.first() {
@@ -121,6 +124,29 @@ impl Steward {
             self.tell_host(&ToMount::NewKeeper);
         }
         is_new
+    }
+
+    pub(super) fn own_machine(&self) -> Option<&str> {
+        Some(machine_of(&self.peers.get(self.peers.host?)?.record.address))
+    }
+
+    /// Whether a mount could go on without all those of the steward's machine.
+    pub(super) fn has_distant_writer(&self) -> bool {
+        self.peers.others().any(|peer| self.is_distant_writer(peer))
+    }
+
+    fn is_distant_writer(&self, peer: &Peer) -> bool {
+        peer.is_live()
+            && peer.may_store
+            && Some(machine_of(&peer.record.address)) != self.own_machine()
+    }
+
+    /// Every copy and offer that it has, for its mount's heir.
+    pub(super) fn copies(&self) -> Vec<LooseBatch> {
+        let kept = self.peers.iter().flat_map(|peer| &peer.kept).map(|(_, loose)| loose);
+        let offers = self.offers.all_for(&mut Dependencies::default());
+        let all = offers.into_iter().chain(kept);
+        all.filter(|loose| !self.ledger.is_published(loose.batch.id)).cloned().collect()
     }
 
     fn tell_host(&mut self, message: &ToMount) {

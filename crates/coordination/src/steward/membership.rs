@@ -90,7 +90,15 @@ impl Steward {
         peer.send(&ToMount::Goodbye);
         peer.record.end = Some(LaneEnd { last_slot, sealed: false });
         self.renewal.record_in_time();
+        let had_distant_writer = self.has_distant_writer();
         self.end_membership(writer, Standing::Ended);
+        // Only the head tells a newcomer that no other machine has this one's changes.
+        if had_distant_writer
+            && !self.has_distant_writer()
+            && self.peers.iter().any(Peer::is_in_use)
+        {
+            self.renewal.record_promptly();
+        }
     }
 
     pub(super) fn advance_membership(&mut self) -> Result<(), End> {

@@ -125,6 +125,8 @@ struct Facts {
     clock: Millis,
     is_cut_off_from_log: bool,
     is_log_swamped: bool,
+    /// False once its daemon is about to be replaced. It then answers for no more copies.
+    is_keeping: bool,
     /// How many times as often commits may be sent as to an ordinary bucket.
     commit_tempo: u32,
     /// For how long the events that are still in its queue may have been waiting.
@@ -151,6 +153,7 @@ struct Steward {
     clock: Millis,
     is_cut_off_from_log: bool,
     is_log_swamped: bool,
+    is_keeping: bool,
     commit_tempo: u32,
     actions: Actions,
     wakes_at: Moment,
@@ -215,13 +218,16 @@ struct Steward {
 
 impl Steward {
     fn new(facts: Facts, term: Term, luck: u64) -> Self {
-        let Facts { now, clock, is_cut_off_from_log, is_log_swamped, commit_tempo, .. } = facts;
+        let Facts {
+            now, clock, is_cut_off_from_log, is_log_swamped, is_keeping, commit_tempo, ..
+        } = facts;
         let Term { current, sent, claim, shares_lane, deputy, memoirs } = term;
         let mut steward = Self {
             now,
             clock,
             is_cut_off_from_log,
             is_log_swamped,
+            is_keeping,
             commit_tempo,
             actions: Actions::default(),
             wakes_at: now,
@@ -277,6 +283,7 @@ impl Steward {
             clock: self.clock,
             is_cut_off_from_log: self.is_cut_off_from_log,
             is_log_swamped: self.is_log_swamped,
+            is_keeping: self.is_keeping,
             commit_tempo: self.commit_tempo,
             lag: self.renewal.lag,
         } = facts;
@@ -349,6 +356,7 @@ impl Steward {
         match event {
             Event::Applied(applicant) => self.handle_applicant(applicant)?,
             Event::IsAtRest(asker) => _ = asker.send(self.is_at_rest()),
+            Event::Copies(asker) => _ = asker.send(self.copies()),
             Event::Status(caller) => caller.send(&self.status()),
             Event::Unstored(caller) => caller.send(&self.has_unstored()),
             Event::Checkpoint(segments, caller) => {

@@ -146,7 +146,9 @@ impl Peers {
     pub(super) fn roster(&self, has_strays: bool) -> Roster {
         let counted = self.iter().filter(|peer| !peer.holds_nothing());
         let suspended = self.iter().filter(|peer| peer.standing == Standing::Suspended);
+        let sealed = counted.clone().filter(|peer| !peer.is_live()).map(|peer| peer.record.writer);
         Roster {
+            sealed: Some(Vec::from_iter(sealed)).filter(|it| !it.is_empty()),
             crashed: self.crashed(),
             suspended: suspended.map(|peer| peer.record.writer).collect(),
             steward: self.host.unwrap_or_default(),

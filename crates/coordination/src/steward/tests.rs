@@ -248,6 +248,7 @@ fn facts(now: Moment) -> Facts {
         clock: 1 + now.0.as_millis() as u64,
         is_cut_off_from_log: false,
         is_log_swamped: false,
+        is_keeping: true,
         commit_tempo: 1,
         lag: Duration::ZERO,
     }

@@ -43,6 +43,11 @@ impl Testator {
         self.dispatcher.drain().await
     }
 
+    /// The last step before the daemon ends. Dropping the result undoes it.
+    pub async fn bequeath_copies(&self) -> impl Send + use<> {
+        self.dispatcher.adapter.cache.filesystem.succession.bequeath_copies().await
+    }
+
     /// Whether the mount has outlived lost writes, which its heir must go on heeding.
     pub fn is_stopped(&self) -> bool {
         self.dispatcher.adapter.cache.filesystem.rejoining.is_stopped()

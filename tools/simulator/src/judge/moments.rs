@@ -9,7 +9,8 @@ use crate::history::{Call, Glimpse, Returned};
 pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     // A lock is in no point, and the number of a batch that was voided may be another's.
     let batch_of = |change: &Returned| {
-        let counts = change.ended.is_some() && !matches!(change.call, Call::Lock(..) | Call::Unlock(..));
+        let counts =
+            change.ended.is_some() && !matches!(change.call, Call::Lock(..) | Call::Unlock(..));
         change.batch.filter(|batch| counts && chronicle.survives(*batch))
     };
     let acknowledgements = chronicle.acknowledgements();
@@ -22,7 +23,8 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             change.began.0 > acknowledged && batch_of(change).is_some_and(|batch| point.has(batch))
         };
         if let Some((position, ..)) = chronicle.calls().find(|it| is_later(it.2)) {
-            let why = format!("a point has this and not #{made}, which #{acknowledged} had acknowledged");
+            let why =
+                format!("a point has this and not #{made}, which #{acknowledged} had acknowledged");
             return Err((position, why));
         }
     }

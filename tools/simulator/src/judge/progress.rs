@@ -35,7 +35,8 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     let disturbances = chronicle.history.iter().filter(|it| matches!(it.fact, Fact::Disturbed));
     let disturbances = Vec::from_iter(disturbances.map(|event| event.at));
     let (mut made, mut owners) = (BTreeSet::new(), BTreeMap::new());
-    let (mut sealed, mut found_alone) = (BTreeSet::new(), BTreeSet::new());
+    let (mut sealed, mut found_alone) = (BTreeSet::new(), BTreeMap::new());
+    let read_only = chronicle.read_only_mounts();
     for (position, event) in chronicle.history.iter().enumerate() {
         excuses.note(event);
         match &event.fact {
@@ -43,9 +44,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
             Fact::Sealing(writer) => _ = sealed.insert(writer),
             Fact::FoundLoneStall => {
                 let at_work = owners.iter().filter(|(writer, process)| {
-                    !sealed.contains(*writer) && !excuses.may_be_unlisted(**process)
+                    !sealed.contains(*writer)
+                        && !excuses.may_be_unlisted(**process)
+                        && !read_only.contains(process)
                 });
-                found_alone.extend((at_work.count() <= 1).then_some(event.process));
+                let at_work = BTreeSet::from_iter(at_work.map(|(_, process)| *process));
+                let machines =
+                    BTreeSet::from_iter(at_work.iter().map(|it| chronicle.machines.get(it)));
+                found_alone.extend((machines.len() <= 1).then_some((event.process, at_work)));
             }
             _ => {}
         }
@@ -79,11 +85,14 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
                     && is_asking_writers(&chronicle.history[..returned.began.0], event.process);
                 let mut began_at = Some(returned.began.1).filter(|_| !is_asking);
                 let mut stall_max = STALL_MAX;
+                // A neighbour that is in good health must take over by itself.
+                let is_lone_stall = |at_work: &BTreeSet<ProcessId>| {
+                    at_work.len() <= 1 || at_work.iter().all(|it| excuses.is_away(*it))
+                };
+                let may_outwait = found_alone.get(&event.process).is_some_and(is_lone_stall);
                 for it in own {
                     match it.fact {
-                        Fact::FoundLoneStall if found_alone.contains(&event.process) => {
-                            stall_max = OWED_STALL_MAX
-                        }
+                        Fact::FoundLoneStall if may_outwait => stall_max = OWED_STALL_MAX,
                         Fact::Withheld => began_at = None,
                         Fact::Joined(_) => began_at = began_at.or(Some(it.at)),
                         Fact::Glimpsed(_) if is_asking => began_at = began_at.or(Some(it.at)),

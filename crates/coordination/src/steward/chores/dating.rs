@@ -81,7 +81,8 @@ impl Dating {
     pub(super) fn prepare(&mut self, context: &mut Context) -> bool {
         if self.failures > 0 && self.pause.is_none() {
             self.ask(true, context);
-            let asked = context.peers.iter().filter(|it| may_confirm(it) && may_answer(it, context));
+            let asked =
+                context.peers.iter().filter(|it| may_confirm(it) && may_answer(it, context));
             self.pause = Some((context.now, asked.map(|it| it.record.writer).collect()));
         }
         let patience = self.backoff().min(EXCHANGE);
@@ -113,11 +114,12 @@ impl Dating {
     /// Takes in whether the store had a segment in the slot after those that were known of `writer`, or could not say.
     pub(super) fn note_look(&mut self, look: Look, context: &mut Context) {
         let Look { writer, question, is_further } = look;
-        let (check, now) = (self.check.as_mut().filter(|_| question == self.questions), context.now);
+        let (check, now) =
+            (self.check.as_mut().filter(|_| question == self.questions), context.now);
         let Some((known, _)) = check.and_then(|it| it.lanes.remove(&writer)) else { return };
         // A slot that has been reported since may have been deleted too.
-        let is_reported = context.peers.get(writer).is_none()
-            || context.ledger.watermark(writer).slot > known;
+        let is_reported =
+            context.peers.get(writer).is_none() || context.ledger.watermark(writer).slot > known;
         if is_further == Some(true) && !is_reported {
             // There can be no point until it has reported that segment, or has been sealed.
             context.peers[writer].demand(Demand::SignOfLife, now);

@@ -28,7 +28,8 @@ impl Requests {
     pub(super) fn advance(&mut self, context: &Context) -> bool {
         let (head, now) = (context.renewal.head(), context.now);
         self.0.retain(|Request { segments, caller, expires_at }| {
-            let is_fulfilled = head.is_dated() && !segments.iter().any(|segment| head.is_in_tail(*segment));
+            let is_fulfilled =
+                head.is_dated() && !segments.iter().any(|segment| head.is_in_tail(*segment));
             if is_fulfilled {
                 caller.send(&true);
             }
