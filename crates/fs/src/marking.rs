@@ -147,7 +147,11 @@ impl Context {
         ino: Ino,
         purpose: Purpose,
     ) -> Result<()> {
-        let marks = self.open.marks.draft(transaction, ino)?.marks;
+        let mut marks = self.open.marks.draft(transaction, ino)?.marks;
+        if purpose == Purpose::Grant {
+            // No program of a fork has made those changes, and they may yet be saved where they were made.
+            marks.retain(|it| it.is_lost || !self.mount.is_of_an_ancestor(it.writer));
+        }
         if !marks.iter().any(|it| purpose.needs(it.reason) && marks::is_loss(transaction, it)) {
             return Ok(());
         }

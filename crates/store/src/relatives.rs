@@ -12,7 +12,9 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tarn_format::{Ancestor, Epoch, ForkId, Head, HeadError, KeyError, Kinship, ObjectId, Phase};
+use tarn_format::{
+    Ancestor, Epoch, ForkId, Head, HeadError, KeyError, Kinship, ObjectId, Phase, WriterId,
+};
 
 use crate::{
     Backend, Condition, Listing, Object, Page, Progress, RequestError, StoreError, Version,
@@ -77,6 +79,11 @@ impl Relatives {
 
     pub(crate) fn id(&self) -> ForkId {
         self.lineage.get().map(|it| it.kinship.id).unwrap_or_default()
+    }
+
+    pub(crate) fn had_writer(&self, writer: WriterId) -> bool {
+        let parent = self.lineage.get().and_then(|it| it.kinship.ancestors.last());
+        parent.is_some_and(|parent| writer < parent.next_writer)
     }
 
     /// The ancestor that the first head gave for `object`, and whether the store has let this process read there.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, try_join};
-use tarn_format::{Encryption, FastLog, ForkId, Head, Keychain, Millis, ObjectId, Term, VolumeId};
+use tarn_format::{
+    Encryption, FastLog, ForkId, Head, Keychain, Millis, ObjectId, Term, VolumeId, WriterId,
+};
 use tarn_host::HostRef;
 
 use crate::bucket::{self, Bucket};
@@ -590,6 +592,11 @@ impl Store {
     /// Whether these keys have read any object of that ancestor.
     pub fn has_read_from_holder(&self, object: ObjectId) -> bool {
         self.relatives.first_holder_of(object).is_some_and(|(_, answered)| answered.get().is_some())
+    }
+
+    /// Whether `writer` was a mount of an ancestor, and so never one of this volume.
+    pub fn is_of_an_ancestor(&self, writer: WriterId) -> bool {
+        self.relatives.had_writer(writer)
     }
 
     fn full_name_of(&self, url: &str, volume: VolumeId, id: ForkId) -> String {

@@ -51,7 +51,11 @@ impl Earlier {
             Ok((store, time)) => Ok(Self { store, name: when::show(time), seen_head: None }),
             Err(VolumeError::NoPoint) => {
                 let oldest = Points::read(volume).await?.iter().map(|point| point.time).min();
-                let (time, oldest) = (when::show(time), when::show(oldest.unwrap_or_default()));
+                let Some(oldest) = oldest else {
+                    return Err(Failure::of(Kind::Absent, "it has no point just now")
+                        .hint("Try again in ten seconds, or run `tarn gc` if it has crashed."));
+                };
+                let (time, oldest) = (when::show(time), when::show(oldest));
                 Err(Failure::of(
                     Kind::Absent,
                     format!("its history goes back to {oldest}, and not to {time}"),

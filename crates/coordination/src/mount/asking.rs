@@ -28,6 +28,11 @@ pub struct Holder {
 }
 
 impl Mount {
+    /// Whether `writer` was a mount of a volume from which this one was forked.
+    pub fn is_of_an_ancestor(&self, writer: WriterId) -> bool {
+        self.shared.setup.store.is_of_an_ancestor(writer)
+    }
+
     /// Says how this mount answers [`Self::have_saved`]. Call it at most once.
     pub fn save_with(&self, save: Save) {
         let _ = self.shared.in_use.save.set(save);

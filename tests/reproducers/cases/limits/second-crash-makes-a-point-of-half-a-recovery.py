@@ -1,12 +1,4 @@
-"""A point can have one mount's later saves without another's earlier ones, if a steward dies between the parts of its first checkpoint.
-
-Kind: wrong-answer
-Needs: two changes of steward within seconds, with over 32 MiB of small files in the lanes.
-Promise: docs/semantics.md, History: a point is as consistent as a snapshot.
-Cause: a recovery orders the tail by Lamport stamp, which is not by time. Its steward keeps no point that has only some of that tail, but
-    the head does not say that its index is such a one, so a successor keeps it.
-Fix: say so in the head, which takes a level.
-"""
+"""No point has one mount's later saves without another's earlier ones, though a steward dies between the parts of its first checkpoint."""
 import time
 
 from backlogs import MIB, holding_repacks, lane_bytes

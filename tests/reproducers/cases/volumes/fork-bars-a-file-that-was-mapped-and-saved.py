@@ -1,9 +1,4 @@
-"""A program stores through a mapping, unmaps, syncs, closes and exits. In a fork that overtakes its mount's next PUT, its whole file counts as having lost writes.
-
-Kind: wrong-answer
-Cause: only the release shows that no mapping is left. Nobody waits for that, or for the PUT that ends the mark.
-A possible fix: have a close take the file's pages away and end the mark, which the next fault would set again.
-"""
+"""A program stores through a mapping, unmaps, syncs, closes and exits. In a fork that overtakes its mount's next PUT, the file is whole, and can be made executable."""
 import subprocess
 import sys
 import time

@@ -38,7 +38,7 @@ pub(super) fn watch(
             reader.volume.run("fork", &[&fork.url])?;
             forks.push(Fork::new(fork, began));
         }
-        for time in [&listed[0], &listed[listed.len() - 1]] {
+        for time in listed.first().into_iter().chain(listed.last()) {
             let tree = tree_of(&at(volume, time)).map_err(|error| format!("{error:#}"));
             let is_answered =
                 tree.as_ref().err().is_none_or(|error| !error.contains("cannot check"));

@@ -318,22 +318,27 @@ fn random_work_survives_two_stalls_at_once() {
 
 #[test]
 fn a_lost_change_never_comes_back_over_a_conflict_whatever_becomes_of_the_stewards() {
-    let verdicts = Vec::from_iter(stalls_amid_changes(true));
+    // On one machine a newcomer often waits, so that no conflict arises.
+    let verdicts =
+        Vec::from_iter(stalls_amid_changes(true, 1).chain(stalls_amid_changes(true, 64)));
     assert!(!verdicts.contains(&Some((true, false))));
     assert!(verdicts.iter().filter(|it| **it == Some((true, true))).count() > 100);
 }
 
 #[test]
 fn no_change_of_steward_lapses_a_mount_whose_changes_were_kept() {
-    for (seed, verdict) in stalls_amid_changes(false).enumerate() {
+    for (seed, verdict) in stalls_amid_changes(false, 1).enumerate() {
         assert!(verdict.is_none_or(|(_, has_lapsed)| !has_lapsed), "seed {seed}");
     }
 }
 
-fn stalls_amid_changes(is_rough: bool) -> impl Iterator<Item = Option<(bool, bool)>> {
+fn stalls_amid_changes(
+    is_rough: bool,
+    machines: usize,
+) -> impl Iterator<Item = Option<(bool, bool)>> {
     (0..300).map(move |seed| {
         let mut verdict = None;
-        let outcome = simulate(&Plan::calm(), seed, async |world| {
+        let outcome = simulate(&Plan { machines, ..Plan::calm() }, seed, async |world| {
             verdict = stall_amid_changes(world, &Dice::new(seed), is_rough).await;
         });
         assert_sound(&outcome);

@@ -119,6 +119,10 @@ async fn script(world: &Arc<World>) {
     starting.iter().for_each(|node| world.kill(node));
     zombies.iter().for_each(|node| node.process.pause());
 
+    if Points::read(&witness.store()).await.unwrap().iter().next().is_none() {
+        // Its history is off or short, and the steward was stopped before it had dated the index.
+        witness.collect().await;
+    }
     let (time, store) = (dice.pick(&witness.check_points().await.unwrap()), witness.store());
     let target = match has_snapshot && dice.chance(0.5) {
         true => tarn_volume::open_snapshot(&store, &name).await.unwrap(),

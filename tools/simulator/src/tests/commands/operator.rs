@@ -73,7 +73,8 @@ impl Operator {
             State::Snapshot => tarn_volume::open_snapshot(&store, &snapshot_name()).await?,
             State::Point(age) => {
                 let times = self.times(url).await?;
-                tarn_volume::open_point(&store, times[times.len().saturating_sub(age + 1)]).await?.0
+                let time = times.get(times.len().saturating_sub(age + 1));
+                tarn_volume::open_point(&store, *time.ok_or(VolumeError::NoPoint)?).await?.0
             }
         })
     }
