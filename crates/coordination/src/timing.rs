@@ -109,8 +109,7 @@ pub(crate) const ALLOWANCE_MAX: Duration = LONG_READ_LEASE_MAX.saturating_sub(RE
 pub(crate) const FAREWELLS: Duration = scaled(TRIP, 6, 5);
 /// How long one nominee has to show that it can write, before the next is asked too.
 pub(crate) const NOMINATION: Duration = scaled(TRIP, 5, 1);
-/// How long a steward that must give way waits before it asks a nominee again. One that is also leaving
-/// gives up on its nominees sooner.
+/// How long a steward that must give way waits before it asks a nominee again.
 pub(crate) const RENOMINATION: Duration = scaled(READ_LEASE, 2, 1);
 /// How long a steward waits for its successor to depose it. Its last renewal must still give a read
 /// lease.

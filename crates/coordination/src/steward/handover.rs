@@ -64,12 +64,15 @@ impl Handover {
     }
 
     /// Asks every candidate, and asks again those that could not accept a while ago. That while grows
-    /// with `slowness`, so that a steward that is also leaving still gives up first.
+    /// with `slowness`. A repetition does not count as a nomination, or a steward that is also leaving might never give up.
     pub(super) fn nominate_all(&self, now: Moment, peers: &mut Peers, slowness: Duration) {
         let interval = timing::RENOMINATION + slowness;
         for peer in peers.iter_mut() {
-            if matches!(peer.candidacy, Candidacy::Nominated(at) if now - at > interval) {
-                peer.candidacy = Candidacy::Unasked;
+            if let Candidacy::Nominated { repeated_at, .. } = &mut peer.candidacy
+                && now - *repeated_at > interval
+            {
+                *repeated_at = now;
+                peer.send(&ToMount::Nominate);
             }
         }
         while self.nominate_next(now, peers) {}
@@ -88,7 +91,7 @@ impl Handover {
             _ => 0,
         };
         let Some(&nominee) = unasked.get(choice) else { return false };
-        peers[nominee].candidacy = Candidacy::Nominated(now);
+        peers[nominee].candidacy = Candidacy::Nominated { at: now, repeated_at: now };
         peers[nominee].send(&ToMount::Nominate);
         true
     }
@@ -128,7 +131,7 @@ pub(super) fn willing(now: Moment, peers: &Peers) -> Option<WriterId> {
 
 pub(super) fn last_nomination(now: Moment, peers: &Peers) -> Option<Moment> {
     let nominations = candidates(now, peers).filter_map(|peer| match peer.candidacy {
-        Candidacy::Nominated(at) => Some(at),
+        Candidacy::Nominated { at, .. } => Some(at),
         _ => None,
     });
     nominations.max()

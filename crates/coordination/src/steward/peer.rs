@@ -141,7 +141,10 @@ pub(super) enum Standing {
 pub(super) enum Candidacy {
     #[default]
     Unasked,
-    Nominated(Moment),
+    Nominated {
+        at: Moment,
+        repeated_at: Moment,
+    },
     Willing,
 }
 

@@ -34,6 +34,9 @@ impl Steward {
     pub(super) fn begin_retirement(&mut self) {
         tracing::debug!(has_strays = self.strays.may_answer(self.now), "the steward is retiring");
         self.chores.has_failed = false;
+        if self.retirement.is_none() {
+            handover::forget_candidacies(&mut self.peers);
+        }
         self.retirement.get_or_insert(Retirement {
             began: self.now,
             hint: Hint::Unsaved,

@@ -74,7 +74,7 @@ impl Operator {
             State::Point(age) => {
                 let times = self.times(url).await?;
                 let time = times.get(times.len().saturating_sub(age + 1));
-                tarn_volume::open_point(&store, *time.ok_or(VolumeError::NoPoint)?).await?.0
+                tarn_volume::open_point(&store, *time.ok_or("it has no point just now")?).await?.0
             }
         })
     }
