@@ -192,6 +192,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What does one full machine do?](full-workers.md) | 6,000 starts a minute in 0.3 s each. Packed rounds still miss, for want of processor time. |
 | [How do the forks on a worker share their template?](shared-templates.md) | In the disk cache, under names that no tenant can forge, and by taking turns. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
+| [How is a copy made of a state that really was?](one-moment.md) | The steward checks that no lane was further than it knew, and a reader that the lanes stood still. |
 | [How is a volume moved, or a fork cut loose?](copy-and-detach.md) | A copy compares the two indexes and writes under new names. A detached fork adopts its objects unchanged. |
 | [How does cleanup avoid deleting what is needed?](safe-deletion.md) | An audit reads the indexes first, and all pins follow one rule. |
 | [How does a purge outlast late PUTs?](late-puts.md) | The head says when one last went unanswered, and the purge waits until its signature has expired. |
@@ -214,6 +215,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What does a lapse do to runs?](runs-and-lapses.md) | With `--rejoin` they outlive one that lost nothing, and their own losses need no operator. |
 | [How can a control plane say that a worker is gone?](expulsions.md) | By a record in the head, which ends its write lease and not its read lease. |
 | [Which changes had no second copy on another machine?](lone-mounts-and-shared-machines.md) | A lone mount's, which a newcomer now waits for, and those beside the steward, which it forwards. |
+| [Who keeps a second copy, and who waits for a mount that has none?](who-keeps-and-who-waits.md) | Another machine, or else whoever comes waits. That ended five exceptions. |
 | [Should a cut of two machines cost only time?](two-machines-at-once.md) | Not by a further copy, nor by making the readers wait. |
 | [When may a mount rejoin by itself?](rejoining-only-without-loss.md) | Only if it has lost no change that had returned, and no lost lock is still held. |
 

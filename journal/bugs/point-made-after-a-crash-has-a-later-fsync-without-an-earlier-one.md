@@ -8,6 +8,6 @@
 
 **Fix.** An index that has only some of a recovered tail is not kept as a point (`steward/chores.rs`). A fork already waits for every segment that it has listed.
 
-**Left.** Only that steward knows. A successor keeps such an index, and until the next part it is the latest point (`second-crash-makes-a-point-of-half-a-recovery`). The head has no field for it at level 2. To checkpoint a recovered tail whole would bring back the slow link's failures, since each successor would start again.
+**Since then** [the head says so](second-crash-makes-a-point-of-half-a-recovery.md), since a successor kept such an index.
 
 **Test.** The case of this name.

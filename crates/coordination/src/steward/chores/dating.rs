@@ -17,7 +17,7 @@ use super::context::Context;
 use crate::message::ToMount;
 use crate::steward::job::{Job, Look, Running};
 use crate::steward::peer::{Demand, Peer, Standing};
-use crate::timing::{CHECKPOINTING, EXCHANGE, MOMENT, TRIP};
+use crate::timing::{CHECKPOINTING, EXCHANGE, TRIP};
 
 pub(in crate::steward) struct Dating {
     questions: u64,
@@ -150,7 +150,8 @@ impl Dating {
     pub(super) fn advance(&mut self, history: &mut History, context: &mut Context) -> bool {
         let Some(check) = &mut self.check else { return false };
         for (&writer, (slot, look)) in check.lanes.iter_mut().filter(|(_, it)| it.1.is_none()) {
-            let is_late = context.now - check.began > MOMENT
+            // A look would find the segments that a slow writer has only put off confirming.
+            let is_late = context.now - check.began > EXCHANGE
                 || !context.peers.get(writer).is_some_and(|peer| may_answer(peer, context));
             let job = Job::LookAtSlot { writer, slot: *slot + 1, question: self.questions };
             *look = is_late.then(|| context.actions.start(job));
