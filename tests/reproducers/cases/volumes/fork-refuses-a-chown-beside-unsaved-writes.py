@@ -22,7 +22,7 @@ def run(rig):
     writer.communicate()
     fork = rig.mount("fork", url="s3://b/fork")
     assert (fork / "database").read_text() == "old"
-    done = subprocess.run(["chown", "-R", "1234:1234", fork], capture_output=True, text=True)
+    done = subprocess.run(["chown", "-R", "1234:1234", fork], check=False, capture_output=True, text=True)
     rig.expect(done.returncode == 0 and (fork / "database").stat().st_uid == 1234, f"chown -R said {done.stderr!r}")
     try:
         (fork / "draft").rename(fork / "saved")
