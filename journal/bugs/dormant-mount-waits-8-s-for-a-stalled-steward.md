@@ -8,6 +8,6 @@
 
 **Fix.** A woken mount counts it from when it dials, if the steward's machine answers (`election/watch.rs`).
 
-**Cost.** A lone steward that stalls is now replaced by a woken mount as soon as by an awake one. It lapses if that mount then uses a change which it had yet to store.
+**Cost.** A lone steward that stalled was replaced by a woken mount as soon as by an awake one, and [could lapse](waking-mount-lapses-a-briefly-stalled-writer.md). So that one is waited for again, and the case now has a third mount.
 
 **Test.** `dormant-mount-waits-8-s-for-a-stalled-steward`.
