@@ -151,7 +151,7 @@ impl InodeAttributes {
         let (names, ino) = (&self.filesystem.names, self.nodes.ino(directory));
         if names.is_caught_up(ino) {
             if is_on_path
-                && self.namespace.looks_ahead_everywhere()
+                && self.namespace.looks_ahead_in(directory)
                 && let Some(call) = Box::pin(thread.waiting_call()).await
             {
                 Box::pin(self.namespace.prepare_change(thread, call, directory)).await;

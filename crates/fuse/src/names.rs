@@ -15,7 +15,7 @@ use tarn_mirror::{Nodes, Renaming, Unlinking, Unsent};
 
 pub(crate) use self::listing::Listings;
 use crate::kernel_cache::KernelCache;
-use crate::namespace::{Entry, Namespace, RENAME_LOCK};
+use crate::namespace::{Entry, Namespace};
 use crate::permissions::Check;
 use crate::programs::git;
 
@@ -115,11 +115,11 @@ impl Names {
         let source = self.namespace.moved_directory(thread, from, to, mode);
         let renaming = Renaming { request: Some(request), source };
         self.namespace.sightings.note_removal(thread);
+        // It is let go last, so that the next rename is chosen with both directories free.
+        let _moving = (from.directory != to.directory).then(|| self.namespace.moving(thread));
         let _changing = [from, to].map(|dentry| self.namespace.changing(thread, dentry.directory));
         let second_tries = &self.namespace.second_tries;
         let is_second_try = second_tries.has_had_turn(thread).await;
-        let _moving =
-            (from.directory != to.directory).then(|| self.cache.notifier.holding(RENAME_LOCK));
         let doomed = self.nodes.directory_found_at(to).filter(|_| mode == RenameMode::Replace);
         let [source, target] =
             [from, to].map(|dentry| (self.nodes.ino(dentry.directory), &*dentry.name));

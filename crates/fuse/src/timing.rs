@@ -31,6 +31,13 @@ pub(crate) const WAIT_UNDER_LOCKS_MAX: Duration = Duration::from_millis(250);
 /// Two threads that change names this close together may soon keep each other waiting, and are taken to for so long.
 pub(crate) const CROWD_GAP: Duration = Duration::from_millis(10);
 pub(crate) const CROWD_MEMORY: Duration = Duration::from_secs(1);
+/// Renames take turns only while changes hold their locks for longer than this.
+pub(crate) const SLOW_CHANGE: Duration = Duration::from_millis(2);
+/// A change that has nothing in its way, and has sent no request for this long, has probably failed.
+pub(crate) const NEXT_REQUEST: Duration = Duration::from_millis(2);
+/// A rename waits for its turn until no other has had one for so long, and at most for the second time.
+pub(crate) const TURN_PATIENCE: Duration = Duration::from_millis(100);
+pub(crate) const TURN_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How often the kernel's inodes are counted.
 pub(crate) const CROWDING_INTERVAL: Duration = Duration::from_secs(2);
 /// How long to wait for the FORGET requests that follow an eviction.

@@ -37,10 +37,12 @@ impl Crowd {
 }
 
 impl Namespace {
-    /// Whether it is worth looking ahead even in a directory all of whose names this mount has leased. Every reader is granted
+    /// Whether it is worth looking ahead in `directory` although this mount has leased all its names. Every reader is granted
     /// whatever is idle, so those leases and the files' may be only shared.
-    pub(crate) fn looks_ahead_everywhere(&self) -> bool {
-        self.crowd.is_there() && self.filesystem.names.may_lack_leases()
+    pub(crate) fn looks_ahead_in(&self, directory: NodeId) -> bool {
+        self.crowd.is_there()
+            && self.turns.has_changed(directory)
+            && self.filesystem.names.may_lack_leases()
     }
 
     /// `thread` is in `call`, and is checking `directory` on its way.
@@ -54,12 +56,21 @@ impl Namespace {
         };
         let paths: Vec<_> = self.cache.looks().at(thread, read).await.unwrap_or_default();
         let own_name = self.nodes.dentry_of(directory).map(|dentry| dentry.name);
+        let (mut is_source, mut is_target) = (false, false);
         for (mut names, is_taken) in paths {
             if let Some(name) = names.pop()
                 && names.pop().is_none_or(|parent| Some(parent) == own_name)
             {
                 self.filesystem.names.prepare(self.nodes.ino(directory), &name, is_taken).await;
+                *(if is_taken { &mut is_source } else { &mut is_target }) = true;
             }
+        }
+        if !call.renames() && (is_source || is_target) {
+            self.turns.note_taker(directory);
+        } else if is_source {
+            self.turns.note_source(thread, directory);
+        } else if is_target {
+            self.turns.await_turn(thread, directory).await;
         }
     }
 }

@@ -38,7 +38,7 @@ use super::{Entry, Namespace, UNANSWERED};
 use crate::timing::{LOOK_INTERVAL, LOOKUP_PATIENCE};
 
 /// Stands for the mount's one lock on renames between directories, among the locks that requests hold.
-pub(crate) const RENAME_LOCK: NodeId = NodeId(0);
+pub(super) const RENAME_LOCK: NodeId = NodeId(0);
 
 /// A lock that no open request accounts for is taken to be the caller's after this many looks.
 const LOOKS_MAX: usize = 8;
