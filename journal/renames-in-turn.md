@@ -1,0 +1,48 @@
+# Why does the busiest mount fall behind?
+
+**Problem.** With uneven traffic, one of 25 mounts makes 157 renames between directories a second, and the kernel lets it make one at a time. On separate machines that mount fell 3 to 14 s behind, and so it did on one machine with 10 ms between mounts.
+
+## The floor
+
+Each rename may hold the kernel's lock for 6.4 ms. One that waits for its second copy holds it for a round trip, and for five requests, which take about 0.8 ms together.
+**So if every rename waits, the floor is a round trip of 5.6 ms, and 10 ms is beyond it.** Only [the rule for queues](fan-out.md#the-renames) gets past that: at 10 ms it has 25 changes a second wait at each lock, which is 27% of the time, and counts the rest as a burst.
+That rule holds only while the mount's changes are at most 2 ms apart, and we have not widened it. So at 10 ms a mount keeps up only if its machine gets from one rename to the next within 2 ms.
+
+## The method
+
+Six mounts on six cores, 10 ms apart, of which one has the busiest mount's load. A build that logged every request showed what each rename did between its first lookup and its reply.
+The machine's load average was 150 to 450, and waking a thread often took a millisecond. **Trust the counts, and take the times as rough.** Every answer was right.
+
+    tarn-bench busy --size small --hashed-names --drop-backlog --seconds 8 --mounts 6 --load 0.12 --hot-mount 13 --round-trip 10
+
+| Each adds to the last | Leases asked for under the lock, for each rename | Renames that waited for a directory with the lock | Renames a second, of 157 | Their p99, s: every run |
+| --- | ---: | ---: | ---: | --- |
+| Looking ahead in leased directories too | 0.24 | | 63 | 6.0 |
+| Prepared keys are kept | 0.01 | | 116 | 2.8 |
+| Renames take turns, first try | 0.01 to 0.02 | 21 to 23% | all | 0.4; 1.2; 0.5; 1.3 |
+| A turn lasts until its rename has its locks | not counted | 6 to 12% | all in one run of three | 0.3; 3.2; 3.5 |
+
+In the last two runs the load average was 460, and the median rename came 2.1 and 2.2 ms after the one before, against 1.3 to 1.6 in the others. That is the cliff above.
+
+## Leases under the lock
+
+**[Looking ahead](before-the-locks.md) was off in the mount's own directories**, since it had leases on all their names. But every reader is granted whatever is idle, so those were often only shared, and so were the files'.
+A review counted that half of the renames made one exclusive under the lock. The daemon now looks there too, while its changes have lately had to ask for leases, and only in directories where it has changed names.
+At first it looked at every directory of each path, and the busiest mount's host was 45% busy where it had been 35%.
+
+**That alone cured nothing**, which the review's trial at a twentieth of the speed could not show. A prepared key counted as in use for about a second, and only as read if its lease was there already, which keeps no reader away.
+A cold mount begins with a queue of more than a second. Each rename at its head had then lost its leases, and took 30 ms, so the queue never shrank. Now a prepared key is spared until its change comes, for up to 10 s. A mount that needs that very key still gets it at once.
+
+## Directories under the lock
+
+Half of the lock's time still went in waits for a directory, whose own lock a create or a removal holds until it has its second copy. Every rename waited for that, though most were between other directories.
+
+| Option | Verdict |
+| --- | --- |
+| Count a change that a rename waits for as one of the renames' queue | Not built. More changes would return without their copies, and a cut would lapse more mounts. |
+| Answer the RENAME with `ESTALE`, and wait for the copy in the second try | Not built. The second try would have to be shown names that are gone, so a wrong guess would be a wrong answer. |
+| **Renames wait for turns at the last step of their paths** | Chosen. The oldest whose directories are free goes next. A wrong guess costs at most 100 ms, or 5 s for a rename that others keep passing. |
+
+**The first try let the next rename go after any RENAME, or after 2 ms.** One that was held up then let five more into the kernel's queue, which never emptied: three quarters to all of the renames were let go early.
+It still gained, since their directories had been free a moment before. Now a turn lasts until that thread's own request, or until 2 ms after its last lookup, since nothing tells of a rename that fails in the kernel.
+A directory also counts as taken while another change is on its way to it. Renames take turns only while several threads change names, and some change has lately held its lock for 2 ms.
