@@ -37,5 +37,5 @@ for earlier in "$EARLIER_TARN" "$OUTDATED_TARN"; do
         tests/reproducers/run target/release/tarn tests/reproducers/{upgrade,upgrade_forks,upgrade_beside}.py
 done
 isolate 20m env NEXT_TARN="$work/next" \
-    tests/reproducers/run target/release/tarn tests/reproducers/{outdated_release,last_release,last_release_guest,last_release_pid,next_release}.py
+    tests/reproducers/run target/release/tarn tests/reproducers/{outdated_release,last_release,last_release_guest,last_release_merges,last_release_pid,next_release}.py
 isolate 20m tests/reproducers/run target/release/tarn crash-with-a-backlog

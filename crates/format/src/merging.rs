@@ -17,6 +17,7 @@ pub type Digest = [u8; 32];
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MergeKey {
     /// The [changes](crate::Change) that this fork took from its parent's lanes, and that its pin therefore lacks.
+    /// After release 0.2.0 they are followed by digests of those files: of the extents, and of the bytes.
     Start(ForkId),
     /// The [`MergeRecord`] of the first volume's merges into the second.
     Record(ForkId, ForkId),
@@ -65,6 +66,8 @@ pub struct Standing {
     #[n(2)] pub is_doubted: bool,
     /// A digest of what the records with other volumes then said of the path, or 0 if they said nothing.
     #[n(3)] pub heeded: u64,
+    /// The random id of the merge that has made all of `offered`, until it is known which paths that has reached.
+    #[n(4)] pub offered_by: Option<u64>,
 }
 
 /// The first part of a stored record.

@@ -14,6 +14,7 @@
 //! 5. Replace the claim with the fork's head.
 
 pub(crate) mod mounted;
+mod start;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,7 +38,7 @@ use crate::history::{reopen, volume_of};
 use crate::lineage::container_of;
 use crate::moment::{self, Found, Listed};
 use crate::pins::lacks_pin;
-use crate::stored_view::reader_of;
+use crate::stored_view::{StoredView, reader_of};
 use crate::{Problem, VolumeError, retire};
 
 const ATTEMPTS_MAX: usize = 20;
@@ -398,9 +399,11 @@ impl Claim {
             ancestors: ancestors(parent.url()?, &moment.head),
             pin: Some(base(&moment.head, &moment.tails).digest()),
             adopted: None,
+            has_marks_of_merges: Some(true),
         };
         let (manifest, ()) =
-            try_join(self.checkpoint(parent, moment, epoch), self.keep_start(moment)).await?;
+            try_join(self.checkpoint(parent, moment, epoch), self.keep_start(parent, moment))
+                .await?;
         let next_writer = self.draft.next_writer.max(moment.head.next_writer);
         let horizon = Horizon::before(Epoch(epoch.0 + 1), next_writer);
         let history = History::new(History::DEFAULT_WINDOW, self.store.clock(), horizon);
@@ -430,18 +433,25 @@ impl Claim {
     }
 
     /// A merge takes the fork's start from its pin, which lacks what was only in the parent's lanes. No snapshot is merged so.
-    async fn keep_start(&self, Moment { head, tails }: &Moment) -> Result<(), VolumeError> {
+    async fn keep_start(
+        &self,
+        parent: &Store,
+        Moment { head, tails }: &Moment,
+    ) -> Result<(), VolumeError> {
         let changes =
             BTreeMap::from_iter(uncheckpointed(head, tails).flat_map(DurableBatch::changes));
         let id = self.draft.fork_id();
         if !changes.is_empty() && container_of(self.store.url()?, id).is_none() {
-            let (key, changes) = (MergeKey::Start(id), Vec::from_iter(changes));
+            let (reader, mut in_memory) = (reader_of(parent, head), Tails::of(head));
+            in_memory.segments.clone_from(&tails.segments);
+            let view = StoredView { head: head.clone(), reader, tails: in_memory };
+            let (key, digests) = (MergeKey::Start(id), start::digests(&view, &changes).await);
             // Nobody else has this fork's id.
             let _ = self
                 .store
                 .create(
                     &key.to_string(),
-                    key.encode(&self.draft.framing(), &changes),
+                    key.encode(&self.draft.framing(), &(Vec::from_iter(changes), digests)),
                     Urgency::Foreground,
                 )
                 .await?;

@@ -5,7 +5,7 @@
 //!
 //! 1. Read what the [`source`] has changed, and look at those [`rows`] in the [`target`].
 //! 2. [`Decide`](decision) which of them to take, and stop here at a conflict.
-//! 3. Make [`copies`] in a private directory, and note in the [`record`] that they are on their way.
+//! 3. Make [`copies`] and an [`itinerary`] in a private directory, and note in the [`record`] that they are on their way.
 //! 4. Put them in place, wherever nothing has been saved meanwhile: see [`steps`] and [`dates`].
 //! 5. Note what has been merged. For those paths, that is the base of the next merge, in either direction.
 
@@ -15,6 +15,10 @@ mod dates;
 mod decision;
 mod directories;
 mod exclusions;
+mod family;
+mod home;
+mod itinerary;
+mod landings;
 mod pair;
 mod record;
 mod rows;
@@ -28,20 +32,23 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
 
 use futures::future::{Either, join, select, try_join4};
 use tarn_chunks::ReadError;
-use tarn_store::Store;
+use tarn_store::{Store, StoreError};
 
 use self::decision::Plan;
 pub use self::decision::Side;
 use self::directories::When;
 pub use self::exclusions::Exclusions;
 use self::exclusions::SCRATCH_PREFIX;
-use self::record::Record;
+use self::home::Home;
+use self::itinerary::Itinerary;
+use self::record::{Offers, Record};
 use self::rows::Verdict;
 use self::source::Source;
 use self::steps::{Private, Stamps, Steps};
@@ -125,19 +132,76 @@ impl<'a> Merge<'a> {
         let (source, mut record) = Source::open(self.source, self.target).await?;
         let changed = source.changed().await?;
         record.heed_changes(&changed);
-        if !self.is_dry_run {
-            for kept in scratch::clear_abandoned(tree.root(), SCRATCH_PREFIX) {
-                let path = self.directory.join(kept.scratch.name);
-                tracing::warn!(
-                    "a merge by release 0.2.0 has left {}, which may hold a save",
-                    path.display()
-                );
+        let homes = Home::all_in(tree.root());
+        // Release 0.2.0 had none.
+        for home in homes.iter().map(|it| &it.directory).chain([tree.root()]) {
+            for scratch in scratch::all_in(home, SCRATCH_PREFIX) {
+                self.clear_up_after((home, &scratch), tree, &mut record).await?;
             }
+        }
+        if !self.is_dry_run {
+            home::names_in(tree.root()).iter().for_each(|name| home::remove(tree.root(), name));
         }
         let Self { subtree, exclusions, .. } = *self;
         let survey = Survey { source: &source, record: record.bases(), subtree, exclusions, tree };
         let plan = Plan::make(survey.rows(&changed).await?, self.winner);
         Ok(Job { merge: self, tree, source, record, plan })
+    }
+
+    /// Learns how far another merge has come, of whichever fork. If that was killed, it records that and removes its `scratch`.
+    async fn clear_up_after(
+        &self,
+        (home, scratch): (&File, &Scratch),
+        tree: &Tree,
+        record: &mut Record,
+    ) -> Result<(), VolumeError> {
+        let abandoned = (!self.is_dry_run).then(|| scratch.take_over(home).ok()).flatten();
+        if let Some((offers, unreached)) = self.unreached_by((home, scratch), tree).await? {
+            record.pass_over(&offers, &unreached);
+            if abandoned.is_some() {
+                use VolumeError::{Missing, Store, Unrelated};
+                match offers.withdraw(self.target, &unreached).await {
+                    // That fork has gone, or its next merge has conflicts at those paths.
+                    Ok(()) | Err(Missing | Unrelated | Store(StoreError::Refused(_))) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        let path = self.directory.join(&scratch.name);
+        match abandoned.map_or(Ok(true), |it| it.clear(home)) {
+            Ok(true) => {}
+            Ok(false) => {
+                let path = path.display();
+                tracing::warn!("a merge by release 0.2.0 has left {path}, which may hold a save");
+            }
+            Err(error) => tracing::info!("leaving {}: {error}", path.display()),
+        }
+        Ok(())
+    }
+
+    /// What the merge that has made `scratch` has offered, and where it has not been, if that can be told.
+    async fn unreached_by(
+        &self,
+        (home, scratch): (&File, &Scratch),
+        tree: &Tree,
+    ) -> Result<Option<(Offers, BTreeSet<PathBuf>)>, VolumeError> {
+        let Ok(Some(private)) = scratch.open_unkept(home) else { return Ok(None) };
+        let place = self.place()?;
+        let read = move |tree: &Tree, _: &Path| match Itinerary::read(&private)? {
+            Some(it) if it.place == place => {
+                it.unreached(tree, &private).map(|unreached| Some((it.offers, unreached)))
+            }
+            _ => Ok(None),
+        };
+        Ok(tree.try_on(Path::new(""), read).await.unwrap_or_else(|error| {
+            tracing::warn!("cannot tell how far {} has come: {error}", scratch.name);
+            None
+        }))
+    }
+
+    /// See [`Itinerary::place`].
+    fn place(&self) -> Result<(String, Vec<u8>), VolumeError> {
+        Ok((self.target.url()?.to_owned(), self.subtree.as_os_str().as_bytes().to_vec()))
     }
 }
 
@@ -160,15 +224,21 @@ impl Job<'_> {
 
         unless_ended(stop.as_mut())?;
         let scratch = Scratch::named_at_random(SCRATCH_PREFIX, merge.source.host());
-        let mut lock = None;
+        let (home, (private, lock)) = Home::make(tree.root(), &scratch)
+            .inspect_err(|_| home::discard(tree.root(), &scratch))
+            .at(merge.directory)?;
+        let mut is_complete = false;
         let placing = async {
-            let (private, held) = scratch.make(tree.root()).at(merge.directory)?;
-            lock = Some(held);
-            let staged =
-                self.stage((&scratch, &private), &mut merged, stop.as_mut(), on_progress).await?;
+            let staged = self
+                .stage((&home, &scratch, &private), &mut merged, stop.as_mut(), on_progress)
+                .await?;
             let Some((stamps, versions)) = staged else { return Ok(None) };
             let ino = private.metadata().at(merge.directory)?.ino();
-            let private = Private { name: scratch.name_while_copying(), ino };
+            let private = Private {
+                home: tree.beside(&home.directory)?,
+                name: scratch.name_while_copying(),
+                ino,
+            };
             let is_stopped = &Cell::new(false);
             let steps = Steps { tree, plan, private, stamps, is_stopped };
             let unmerged = match select(stop, pin!(self.place(&steps, &mut merged))).await {
@@ -178,12 +248,19 @@ impl Job<'_> {
                 }
                 Either::Right((unmerged, _)) => unmerged?,
             };
-            merged.changes = plan.changes(&unmerged);
+            (merged.changes, is_complete) = (plan.changes(&unmerged), unmerged.is_empty());
             Ok(Some(versions::bases(merge.subtree, plan, &versions, &unmerged)))
         };
         let bases: Result<_, VolumeError> = placing.await;
+        if !is_complete
+            && let Some((offers, unreached)) =
+                merge.unreached_by((&home.directory, &scratch), tree).await?
+        {
+            offers.withdraw(merge.target, &unreached).await?;
+        }
         let tidy = tree.run(Path::new(""), move |tree, _| {
-            scratch.discard(tree.root())?;
+            scratch.discard(&home.directory)?;
+            home::remove(tree.root(), &scratch.name);
             tree.root().sync_all()
         });
         let note = async {
@@ -200,14 +277,14 @@ impl Job<'_> {
     /// Does all that changes no path of the target. It gives nothing if one has been changed meanwhile.
     async fn stage(
         &self,
-        (scratch, private): (&Scratch, &File),
+        (home, scratch, private): (&Home, &Scratch, &File),
         merged: &mut Merged,
         mut stop: Pin<&mut impl Future<Output = ()>>,
         on_progress: OnProgress<'_>,
     ) -> Result<Option<(Stamps, Versions)>, VolumeError> {
         let Self { merge, tree, source, record, plan } = self;
         let copy = try_join4(
-            witness::check_is_mounted(merge.target, (tree.root(), merge.directory), scratch),
+            witness::check_is_mounted(merge.target, (&home.directory, merge.directory), scratch),
             steps::read_stamps(tree, plan),
             versions::read(source, plan),
             copies::make(source, plan, tree, private, on_progress),
@@ -222,6 +299,13 @@ impl Job<'_> {
         }
         (merged.bytes, merged.unfinished) = (exported.progress.bytes_done, exported.unfinished);
         copies::finish(plan, tree, private, &mut versions).await?;
+        let itinerary = Itinerary::of(plan, record.offers()?, merge.place()?);
+        let private = private.try_clone().at(merge.directory)?;
+        let write = move |tree: &Tree, _: &Path| {
+            itinerary.write(&private)?;
+            tree.root().sync_all()
+        };
+        tree.run(Path::new(""), write).await?;
         record.offer(&versions::offers(merge.subtree, plan, &versions)).await?;
         unless_ended(stop)?;
         Ok(Some((stamps, versions)))
@@ -234,9 +318,9 @@ impl Job<'_> {
         merged: &mut Merged,
     ) -> Result<BTreeSet<usize>, VolumeError> {
         let Self { merge, tree, plan, .. } = self;
-        let mut lacking = directories::change(tree, plan, When::First).await;
+        let mut lacking = directories::change(steps, When::First).await;
         let missed = steps.take().await;
-        lacking.extend(directories::change(tree, plan, When::Last).await);
+        lacking.extend(directories::change(steps, When::Last).await);
         let (mut unmerged, path_of) = (BTreeSet::new(), |row: usize| plan.rows[row].path.clone());
         // A unit's copy goes in whole, or not at all.
         for unit in plan.units.iter().filter(|unit| missed.contains_key(&unit.start)) {

@@ -3,6 +3,7 @@
 //! It is exported into a private directory beside its place, and renamed once it is whole. So it goes through the
 //! mount like any program's work, under the caller's rights and the quota, and gets new inodes.
 
+pub(crate) mod dates;
 pub(crate) mod placing;
 pub(crate) mod scratch;
 pub(crate) mod witness;
@@ -87,13 +88,18 @@ pub async fn restore(
     }
     // A directory above the path that somebody makes meanwhile is not ours to replace.
     let existing = if chain.len() > 2 { Existing::Refuse } else { existing };
-    let inodes = with_descendants(&lookup, chain).await?;
+    let mut inodes = with_descendants(&lookup, chain).await?;
+    let span = dates::renew(&mut inodes, source.host().wall_clock_ns());
 
     let mut stop = pin!(stop);
     unless_ended(stop.as_mut())?;
-    for kept in scratch::clear_abandoned(&parent, SCRATCH_PREFIX) {
-        // It may hold what that restore has replaced, and so stays.
-        _ = kept.scratch.remove_lock(&parent);
+    for scratch in scratch::all_in(&parent, SCRATCH_PREFIX) {
+        match scratch.take_over(&parent).and_then(|it| it.clear(&parent)) {
+            Ok(true) => {}
+            // It may hold what that restore has replaced, and so stays.
+            Ok(false) => _ = scratch.remove_lock(&parent),
+            Err(error) => tracing::info!("leaving {}: {error}", scratch.name),
+        }
     }
     let scratch = Scratch::named_at_random(SCRATCH_PREFIX, source.host());
     let destination = Destination { directory: parent, path: parent_path };
@@ -106,7 +112,7 @@ pub async fn restore(
             let (inodes, target) = (inodes.into_values(), guarded_path::path_of(&copies));
             export_inodes(source.host(), &view, inodes, &target, parent_path, on_progress).await
         };
-        let exported = match select(stop.as_mut(), pin!(copy)).await {
+        let mut exported = match select(stop.as_mut(), pin!(copy)).await {
             Either::Left(_) => return Err(VolumeError::Interrupted),
             Either::Right((exported, _)) => exported?,
         };
@@ -115,6 +121,11 @@ pub async fn restore(
         if exported.problems.is_empty() && exported.refused.is_empty() {
             scratch.keep(parent).at(&parent_path.join(scratch.name_while_copying()))?;
             unwanted.extend(destination.receive((&copies, &scratch.name), &names, existing)?);
+            let mut advance = dates::advance(&span, source.host().wall_clock_ns());
+            for name in &names {
+                let undated = destination.visit_files(name, &mut advance).err();
+                exported.unfinished.extend(undated.map(|error| (parent_path.join(name), error)));
+            }
         }
         Ok::<_, VolumeError>(exported)
     };
@@ -129,7 +140,7 @@ pub(crate) fn unless_ended(stop: impl Future<Output = ()>) -> Result<(), VolumeE
     stop.now_or_never().map_or(Ok(()), |()| Err(VolumeError::Interrupted))
 }
 
-fn open_directory(parent: &File, name: &OsStr) -> io::Result<File> {
+pub(crate) fn open_directory(parent: &File, name: &OsStr) -> io::Result<File> {
     Ok(openat(parent, name, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?
         .into())
 }

@@ -60,7 +60,7 @@ fn a_fork_or_a_volume_that_has_been_forked_in_format_3() {
         has_pins: true,
         ancestors,
         pin: Some(0xabc),
-        adopted: None,
+        ..Kinship::default()
     };
     let head = Head { kinship: Some(Box::new(kinship)), ..samples::head() };
     check_positional("head-of-a-fork", 3, head);
@@ -289,7 +289,8 @@ fn what_a_fork_keeps_for_merges() {
     let first_part = Ok((Some(Epoch(4)), record.paths.clone()));
     assert_eq!(key.decode(&FRAMING, &unnumbered), first_part);
 
-    path.standing = Standing { merged_in: 1, offered_in: 2, is_doubted: true, heeded: 3 };
+    path.standing =
+        Standing { merged_in: 1, offered_in: 2, is_doubted: true, heeded: 3, offered_by: Some(4) };
     let term = Some(Term { epoch: Epoch(5), nonce: 6, revision: 7 });
     let target = Position { rolled_back_in: Some(Epoch(4)), term };
     (record.positions, record.paths[0].1) = (Some([Position::default(), target]), path);

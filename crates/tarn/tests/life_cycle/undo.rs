@@ -190,7 +190,17 @@ fn a_restore_brings_a_path_back_whole_or_changes_nothing() {
     assert_eq!(other.run("cat docs/a"), "one");
     tarn(&testbed, &["restore", &path(""), "--from", &time, "--replace"]);
     mount.crash();
-    assert_eq!(fingerprint(other.path()), tree);
+    // Regular files get the present time.
+    let undated = |tree: &str| {
+        let lines = tree.lines().map(|line| match Vec::from_iter(line.split(' '))[..] {
+            [path, mode, owner, _, ref rest @ ..] if mode.starts_with('-') => {
+                format!("{path} {mode} {owner} {rest:?}")
+            }
+            _ => line.to_owned(),
+        });
+        Vec::from_iter(lines)
+    };
+    assert_eq!(undated(&fingerprint(other.path())), undated(&tree));
 }
 
 #[test]

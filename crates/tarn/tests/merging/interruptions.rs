@@ -28,9 +28,9 @@ fn catch_merge(testbed: &Testbed, ours: &Mount<'_>, is_due: impl Fn() -> bool) -
 }
 
 fn has_name_ending(directory: &Path, ending: &str) -> bool {
-    fs::read_dir(directory)
-        .unwrap()
-        .any(|it| it.unwrap().file_name().to_string_lossy().ends_with(ending))
+    let homes = fs::read_dir(directory).unwrap().map(|it| it.unwrap().path().join(".git"));
+    let mut entries = homes.flat_map(fs::read_dir).flatten().flatten();
+    entries.any(|it| it.file_name().to_string_lossy().ends_with(ending))
 }
 
 /// Writes to each of `paths`, and commits nothing, so that no other mount's `stat` shows it.
@@ -105,7 +105,7 @@ fn a_file_that_is_being_saved_never_shows_the_copy_even_if_the_merge_is_killed()
 
 /// The kernel tells a mount of a dead process's last close only in its own time.
 fn await_locks(mount: &Mount<'_>) {
-    mount.run("find . -maxdepth 1 -name '.tarn-merge-*.lock' -exec flock {} true ';'");
+    mount.run("find . -maxdepth 3 -name '.tarn-merge-*.lock' -exec flock {} true ';'");
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn a_killed_merge_is_finished_by_the_next_though_the_fork_has_gone_on() {
     let [ours, theirs] = forked(testbed, "mkdir 0; touch 0/file; chmod 555 0");
     let stages: [&dyn Fn(usize) -> bool; 5] = [
         &|_| has_name_ending(ours.path(), ".lock"),
-        &|_| !ours.run("ls -d .tarn-merge-*/* || :").is_empty(),
+        &|_| !ours.run("ls -d .tarn-merge-*/.git/.tarn-merge-*/* || :").is_empty(),
         &|stage| ours.join((stage + 1).to_string()).exists(),
         &|stage| !ours.join(stage.to_string()).exists(),
         &|stage| {

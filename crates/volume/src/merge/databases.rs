@@ -10,6 +10,8 @@ use super::rows::{Row, Verdict};
 use crate::content::Shape;
 
 const ENDINGS: [&str; 3] = ["-wal", "-journal", "-shm"];
+/// The text of a symbolic link that leads nowhere. SQLite can neither open nor create a database there, and leaves its logs alone.
+pub(super) const PLACEHOLDER: &str = ".tarn-merge-unfinished/run tarn merge again";
 const NAME_BYTES_MAX: usize = 255;
 /// Every size of page is a multiple of this.
 const PAGE_BYTES_MIN: u64 = 512;
@@ -21,6 +23,15 @@ pub(super) fn beside(path: &Path) -> Option<PathBuf> {
     (!matches!(stem, b"" | b"." | b"..")).then(|| path.with_file_name(OsStr::from_bytes(stem)))
 }
 
+/// Whether a file beside a database has some of its pages. SQLite rebuilds the other.
+pub(super) fn is_log(path: &Path) -> bool {
+    !path.as_os_str().as_bytes().ends_with(b"-shm")
+}
+
+pub(super) fn is_placeholder(shape: &Shape) -> bool {
+    shape.target == PLACEHOLDER
+}
+
 /// The paths of `database` and of the files beside it.
 pub(super) fn files_of(database: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let database = database.as_os_str().to_owned();
@@ -30,11 +41,13 @@ pub(super) fn files_of(database: &Path) -> impl Iterator<Item = PathBuf> + use<>
     })
 }
 
-/// Whether either side has a file of whole pages there.
+/// Whether either side has a file of whole pages there, or a placeholder.
 pub(super) fn may_be_one(row: &Row) -> bool {
     let has_pages =
         |it: &Shape| it.kind == Kind::File && it.size > 0 && it.size.is_multiple_of(PAGE_BYTES_MIN);
-    row.ours.iter().map(|it| &it.shape).chain(row.theirs.iter().map(|it| &it.shape)).any(has_pages)
+    let mut shapes =
+        row.ours.iter().map(|it| &it.shape).chain(row.theirs.iter().map(|it| &it.shape));
+    shapes.any(|it| has_pages(it) || is_placeholder(it))
 }
 
 /// Has the judged `rows` of one database, which is the first, come all from one side.
@@ -46,12 +59,17 @@ pub(super) fn bind(rows: &mut [Row]) {
         .iter()
         .any(|row| row.verdict == Verdict::Agreed || is_theirs(row) || !row.offered.is_empty());
     let has_ours = rows.iter().any(|row| !row.has_base);
+    // A merge was killed amid them, so the target has no database to keep.
+    let is_torn =
+        rows.first().and_then(|row| row.ours.as_ref()).is_some_and(|it| is_placeholder(&it.shape));
     let database = rows.first().map(|row| row.path.clone());
     for row in rows {
         row.database.clone_from(&database);
         let differs = is_theirs(row) || row.verdict == Verdict::Unchanged && !row.has_base;
         if is_unsaved && row.verdict != Verdict::Unchanged {
             row.verdict = Verdict::Unsaved;
+        } else if !is_unsaved && differs && is_torn && !row.may_be_old {
+            row.verdict = Verdict::Changed;
         } else if !is_unsaved && differs && has_theirs && has_ours {
             row.verdict = Verdict::Conflict;
         }

@@ -1,23 +1,18 @@
 //! Giving what a merge has put in place the present time, so that it is newer than all that was built from what it replaced.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, utimensat};
 use tarn_format::Time;
 
 use super::decision::Plan;
 use super::rows::Verdict;
 use super::target::Tree;
-use crate::export::timespec;
-use crate::guarded_path::path_of;
 use crate::lookup::each;
+use crate::restore::dates::{renewed, set_modified};
 use crate::source::modified;
-
-/// Programs that keep times in microseconds, or as floats, can tell these apart.
-const TIME_STEP: Time = 1000;
 
 /// Dates the paths from `now` on, in the order of their times in the fork. Gives the rows for which that has failed.
 pub(super) async fn set(
@@ -40,9 +35,7 @@ pub(super) async fn set(
     let rows =
         rows.filter_map(|row| Some((row, plan.rows[row].theirs.as_ref()?.attributes.modified)));
     let rows = Vec::from_iter(rows);
-    let times = BTreeSet::from_iter(rows.iter().map(|(_, time)| *time));
-    let times =
-        BTreeMap::from_iter(times.into_iter().zip((0..).map(|rank| now + rank * TIME_STEP)));
+    let times = renewed(rows.iter().map(|(_, time)| *time).collect(), now);
     let date = async |(row, in_fork): (usize, Time)| {
         let time = times[&in_fork];
         let dated =
@@ -60,7 +53,5 @@ fn date(tree: &Tree, path: &Path, in_fork: Time, time: Time) -> io::Result<()> {
     if found > time && found != in_fork {
         return Ok(());
     }
-    let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
-    let times = Timestamps { last_access, last_modification: timespec(time) };
-    Ok(utimensat(CWD, path_of(&inode), &times, AtFlags::empty())?)
+    set_modified(&inode, time)
 }

@@ -178,6 +178,7 @@ impl Plan {
 
     /// The paths on which the plan rests, and that have been changed since it was made.
     pub(super) async fn overtaken_in(&self, tree: &Tree) -> Result<Vec<PathBuf>, VolumeError> {
+        tree.forget_landings();
         let tops = self.units.iter().map(|unit| unit.start);
         let replaced =
             (0..self.rows.len()).filter(|it| self.is_taken[*it] && self.rows[*it].ours.is_some());

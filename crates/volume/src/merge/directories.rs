@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ffi::OsStr;
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, chown};
@@ -13,6 +13,8 @@ use rustix::fs::{Access, AtFlags, CWD, accessat};
 use rustix::process::geteuid;
 
 use super::decision::Plan;
+use super::itinerary::marker_of;
+use super::steps::Steps;
 use super::target::{Found, Tree};
 use crate::VolumeError;
 use crate::content::Shape;
@@ -50,8 +52,7 @@ pub(super) async fn check_writable(tree: &Tree, plan: &Plan) -> Result<(), Volum
 
 /// Gives directories the fork's attributes. Returns the rows that lack them, each with its error unless it has been changed meanwhile.
 pub(super) async fn change(
-    tree: &Tree,
-    plan: &Plan,
+    Steps { tree, plan, private, .. }: &Steps<'_>,
     when: When,
 ) -> Vec<(usize, Option<io::Error>)> {
     let due = plan.directories.iter().filter_map(|number| {
@@ -60,8 +61,17 @@ pub(super) async fn change(
         ((new.mode & 0o300 == 0o300) == (when == When::First)).then_some((*number, old, new))
     });
     let change = async |(row, old, new): (usize, Found, Shape)| {
-        let outcome =
-            tree.try_on(&plan.rows[row].path, move |tree, path| set(tree, path, &old, &new));
+        let private = private.clone();
+        let outcome = tree.try_on(&plan.rows[row].path, move |tree, path| {
+            let private = private.open()?;
+            let marker = path_of(&private).join(marker_of(row));
+            fs::remove_file(&marker)?;
+            let outcome = set(tree, path, &old, &new);
+            if !matches!(outcome, Ok(true)) {
+                File::create(marker)?;
+            }
+            outcome
+        });
         Ok::<_, Infallible>(match outcome.await {
             Ok(is_set) => (!is_set).then_some((row, None)),
             Err(error) => Some((row, Some(error))),

@@ -29,7 +29,7 @@ pub(super) struct Pair {
     /// If the target descends from the source, the source's epoch when they parted.
     pub(super) parted_in: Option<Epoch>,
     /// The forks on the way from one to the other.
-    way: Vec<(Store, Head)>,
+    pub(super) way: Vec<(Store, Head)>,
     /// Which of those keep the record of this direction and of the other.
     keepers: [usize; 2],
     ids: (ForkId, ForkId),
@@ -37,8 +37,8 @@ pub(super) struct Pair {
 
 /// Where the merges in one direction are recorded.
 pub(super) struct Location<'a> {
-    keeper: &'a (Store, Head),
-    key: MergeKey,
+    pub(super) keeper: &'a (Store, Head),
+    pub(super) key: MergeKey,
 }
 
 impl Pair {
@@ -54,20 +54,11 @@ impl Pair {
             true => store.clone(),
             false => store.relative(&volume.url)?,
         };
-        // Nothing is read or written through a store before its head, which says where its ancestors are and how to encrypt.
         let way = up.iter().rev().chain(&down).map(async |fork| {
             if theirs.is_present() && fork.url == store.url()? {
                 return Ok((store.clone(), theirs.view.head.clone()));
             }
-            let relative = store.relative(&fork.url)?;
-            let stored = read_head(&relative).await?.ok_or(VolumeError::Missing)?;
-            // A fork that has been destroyed keeps all this for as long as it has forks.
-            let head = Head::decode_in_any_phase(&stored.bytes)?;
-            if head.fork_id() == fork.id {
-                Ok((relative, head))
-            } else {
-                Err(VolumeError::Unrelated)
-            }
+            relative(store, &fork.url, fork.id).await
         });
         let way = try_join_all(way).await?;
         Ok(Self {
@@ -99,7 +90,7 @@ impl Pair {
         others.map(|(_, keeper)| Location { keeper, key: self.keys()[0] })
     }
 
-    fn keys(&self) -> [MergeKey; 2] {
+    pub(super) fn keys(&self) -> [MergeKey; 2] {
         let (from, to) = self.ids;
         [MergeKey::Record(from, to), MergeKey::Record(to, from)]
     }
@@ -148,6 +139,21 @@ impl Pair {
         }
         Ok(true)
     }
+}
+
+/// The volume at `url`, which must have this `id`.
+///
+/// Nothing is read or written through a store before its head, which says where its ancestors are and how to encrypt.
+pub(super) async fn relative(
+    store: &Store,
+    url: &str,
+    id: ForkId,
+) -> Result<(Store, Head), VolumeError> {
+    let relative = store.relative(url)?;
+    let stored = read_head(&relative).await?.ok_or(VolumeError::Missing)?;
+    // A fork that has been destroyed keeps all this for as long as it has forks.
+    let head = Head::decode_in_any_phase(&stored.bytes)?;
+    if head.fork_id() == id { Ok((relative, head)) } else { Err(VolumeError::Unrelated) }
 }
 
 pub(super) fn position_of(head: &Head) -> Position {

@@ -7,17 +7,23 @@
 //! of a third volume.
 //!
 //! Before a version is put in place it is *offered*. If the merge is then killed, the next one takes an offered version as
-//! the base wherever the target has it.
+//! the base wherever the target has it. Elsewhere the base is unknown, unless the [itinerary](super::itinerary) shows that
+//! the path was never reached.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
-use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
 
 use futures::future::{try_join, try_join_all, try_join3};
-use tarn_format::{Digest, Head, InodeSummary, MergeRecord, MergedPath, Position, Standing};
+use serde::{Deserialize, Serialize};
+use tarn_format::{
+    Digest, ForkId, Head, InodeSummary, MergeKey, MergeRecord, MergedPath, Position, Standing,
+};
+use tarn_store::Store;
 
-use super::pair::{Location, Pair, position_of};
+use super::family;
+use super::pair::{Location, Pair, position_of, relative};
 use crate::VolumeError;
 
 const ATTEMPTS_MAX: usize = 10;
@@ -31,6 +37,8 @@ pub(super) struct Record {
     pub(super) positions: [Position; 2],
     /// That of this merge.
     number: u64,
+    /// Tells it from a merge that has read the same records.
+    id: u64,
     paths: Paths,
     /// What has gone the other way.
     received: Paths,
@@ -38,10 +46,19 @@ pub(super) struct Record {
     is_unnumbered: bool,
     /// Whether the source is an ancestor that has been rolled back since the fork began, and since it was last merged.
     is_start_doubted: bool,
-    /// The paths that have no record, and whose bases that has made unknown.
+    /// The paths that have no record, and whose bases that or an [unmarked detour](family) has made unknown.
     doubted: Vec<PathBuf>,
     /// See [`Pair::detours`].
     detours: BTreeMap<PathBuf, u64>,
+}
+
+/// Names the offers of one merge.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Offers {
+    /// The URL and the id of the fork that keeps their record.
+    keeper: (String, ForkId),
+    key: String,
+    by: u64,
 }
 
 /// The last version on which the two sides agreed at a path.
@@ -79,14 +96,20 @@ impl Record {
         let is_start_doubted = pair.parted_in.is_some_and(|it| Some(it) < rolled_back_in)
             && own.positions.is_none_or(|[source, _]| source.rolled_back_in != rolled_back_in);
         let positions = received.positions.map(|[source, target]| [target, source]);
-        let [paths, received] = try_join(
+        let doubted = match own.positions {
+            Some(_) => Vec::new(),
+            None => Vec::from_iter(family::unmarked_detours(&pair).await?),
+        };
+        let [mut paths, received] = try_join(
             as_of(own, (&pair, &heads), number),
             as_of(MergeRecord { positions, ..received }, (&pair, &heads), number),
         )
         .await?
         .into();
+        doubt_unrecorded(&mut paths, &doubted);
         let positions = heads.each_ref().map(position_of);
         Ok(Self {
+            id: pair.stores[1].host().random(),
             pair,
             positions,
             number,
@@ -94,7 +117,7 @@ impl Record {
             received,
             is_unnumbered,
             is_start_doubted,
-            doubted: Vec::new(),
+            doubted,
             detours,
         })
     }
@@ -102,9 +125,23 @@ impl Record {
     /// Takes note of the paths at which the source differs from the fork's start.
     pub(super) fn heed_changes(&mut self, changed: &[PathBuf]) {
         if self.is_start_doubted {
-            self.doubted = changed.to_vec();
+            self.doubted.extend_from_slice(changed);
             doubt_unrecorded(&mut self.paths, &self.doubted);
         }
+    }
+
+    /// Goes on as if `offers` had not been made at the paths that are `unreached`.
+    pub(super) fn pass_over(&mut self, offers: &Offers, unreached: &BTreeSet<PathBuf>) {
+        self.paths
+            .iter_mut()
+            .for_each(|(path, it)| offers.withdraw_from(it, unreached.contains(path)));
+    }
+
+    /// Those of this merge.
+    pub(super) fn offers(&self) -> Result<Offers, VolumeError> {
+        let [Location { keeper: (store, head), key }, _] = self.pair.records();
+        let keeper = (store.url()?.to_owned(), head.fork_id());
+        Ok(Offers { keeper, key: key.to_string(), by: self.id })
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -170,7 +207,9 @@ impl Record {
                 let (entry, earlier) =
                     (paths.entry(path.clone()).or_default(), self.bases_of(path));
                 self.heed_detours(path, entry);
-                entry.offered.retain(|it| !versions.contains(it) && earlier.offered.contains(it));
+                entry.offered.retain(|it| earlier.offered.contains(it));
+                entry.standing.offered_by = entry.offered.is_empty().then_some(self.id);
+                entry.offered.retain(|it| !versions.contains(it));
                 entry.offered.extend(versions.iter().cloned());
                 entry.standing.offered_in = self.number;
             }
@@ -190,6 +229,11 @@ impl Record {
         };
         self.update_all(mark, |paths| {
             for (path, version) in versions {
+                // This merge has stalled, and another has been here since.
+                let is_later = |it: Standing| it.merged_in.max(it.offered_in) > self.number;
+                if paths.get(path).is_some_and(|it| is_later(it.standing)) {
+                    continue;
+                }
                 let heeded = self.detours.get(path).copied().unwrap_or(0);
                 let standing = Standing { merged_in: self.number, heeded, ..Standing::default() };
                 let merged = Some(version.clone());
@@ -242,6 +286,38 @@ impl Record {
             }
         }
         Err(VolumeError::Busy)
+    }
+}
+
+impl Offers {
+    /// Takes them out of their record at the paths that are `unreached`. `store` is any relative's.
+    pub(super) async fn withdraw(
+        &self,
+        store: &Store,
+        unreached: &BTreeSet<PathBuf>,
+    ) -> Result<(), VolumeError> {
+        let Some(key) = MergeKey::parse(&self.key) else { return Ok(()) };
+        let keeper = &relative(store, &self.keeper.0, self.keeper.1).await?;
+        let location = Location { keeper, key };
+        for _ in 0..ATTEMPTS_MAX {
+            let (mut record, version) = location.read().await?;
+            if record.paths.iter().all(|(_, it)| it.standing.offered_by != Some(self.by)) {
+                return Ok(());
+            }
+            for (path, entry) in &mut record.paths {
+                self.withdraw_from(entry, unreached.contains(Path::new(OsStr::from_bytes(path))));
+            }
+            if location.replace(version, &record).await? {
+                return Ok(());
+            }
+        }
+        Err(VolumeError::Busy)
+    }
+
+    fn withdraw_from(&self, entry: &mut MergedPath, is_unreached: bool) {
+        if entry.standing.offered_by.take_if(|it| *it == self.by).is_some() && is_unreached {
+            entry.offered.clear();
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use futures::future::try_join;
 use tarn_format::{Attributes, Digest, Entry, InodeSummary, Kind, Reason};
 
+use super::databases::is_placeholder;
 use super::source::{Source, summary_of};
 use super::target::{Found, Tree};
 use crate::VolumeError;
@@ -23,7 +24,7 @@ pub(super) enum Verdict {
     Changed,
     Conflict,
     LeftOut,
-    /// The fork has an empty file in its place, whose writes have not been saved.
+    /// The fork has an empty file in its place, whose writes have not been saved, or a database's placeholder.
     Unsaved,
 }
 
@@ -64,7 +65,8 @@ impl Stored {
         let Some(entry) = entry else { return Ok(None) };
         let inode = state.lookup.bare(entry.ino).await?;
         let (summary, shape) = (summary_of(&inode)?, Shape::of(&inode)?);
-        let is_unsaved = shape.size == 0 && inode.marks.iter().any(|it| it.reason == Reason::New);
+        let is_new = shape.size == 0 && inode.marks.iter().any(|it| it.reason == Reason::New);
+        let is_unsaved = is_new || is_placeholder(&shape);
         Ok(inode.attributes.map(|attributes| Self { summary, attributes, shape, is_unsaved }))
     }
 

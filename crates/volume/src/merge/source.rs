@@ -32,6 +32,8 @@ pub(super) struct Source {
     pub(super) may_precede_start: bool,
     /// Its chunks are readable for as long as the fork's pin stays, except those that were only in the parent's lanes.
     pub(super) start: State,
+    /// For the digest of such a file's extents, that of its bytes.
+    digests: BTreeMap<Digest, Digest>,
     /// What the start has in common with the target.
     pub(super) common: Common,
 }
@@ -45,7 +47,8 @@ impl Source {
         let (mut theirs, head) = try_join(State::take(source), current_head(target)).await?;
         let pair = Pair::of(&theirs, (target, &head)).await?;
         let (starter, common) = (pair.starter().clone(), pair.common);
-        let (start, record) = try_join(start_of(starter, &theirs), Record::read(pair)).await?;
+        let ((start, digests), record) =
+            try_join(start_of(starter, &theirs), Record::read(pair)).await?;
         let is_ancestor = start.lineage.volume().id != theirs.lineage.volume().id;
         let may_precede_start =
             is_ancestor && !theirs.is_present() && !follows(&theirs, &start, record.positions[0]);
@@ -62,7 +65,7 @@ impl Source {
         {
             return Err(VolumeError::Overtaken);
         }
-        Ok((Self { theirs, present, may_precede_start, start, common }, record))
+        Ok((Self { theirs, present, may_precede_start, start, digests, common }, record))
     }
 
     /// Every path at which the fork may differ from its start.
@@ -115,8 +118,8 @@ impl Source {
         &self,
         file: &InodeSummary,
     ) -> Result<Option<Digest>, VolumeError> {
-        if file.bytes.is_some() {
-            return Ok(file.bytes);
+        if let Some(bytes) = self.recorded_bytes_of(file) {
+            return Ok(Some(bytes));
         }
         let inode = self.theirs.lookup.bare(file.ino).await?;
         if has_extents_of(&inode, file) {
@@ -128,9 +131,15 @@ impl Source {
         }
     }
 
+    fn recorded_bytes_of(&self, file: &InodeSummary) -> Option<Digest> {
+        file.bytes.or_else(|| self.digests.get(&file.extents).copied())
+    }
+
     /// Whether only the target may still have the bytes of `file`, as when the fork took them from its parent's lanes.
     pub(super) async fn lacks_bytes_of(&self, file: &InodeSummary) -> Result<bool, VolumeError> {
-        Ok(file.kind == Kind::File && file.bytes.is_none() && self.inherited(file).await?.is_none())
+        Ok(file.kind == Kind::File
+            && self.recorded_bytes_of(file).is_none()
+            && self.inherited(file).await?.is_none())
     }
 
     /// The inode in the start, if that has the bytes of `file` and they are pinned.
@@ -181,7 +190,11 @@ pub(super) fn summary_of(inode: &Inode) -> Result<InodeSummary, VolumeError> {
 }
 
 /// The tree with which `fork` began: the runs that it has pinned, and what it took from its parent's lanes.
-async fn start_of((fork, head): (Store, Head), theirs: &State) -> Result<State, VolumeError> {
+/// It also gives [`Source::digests`].
+async fn start_of(
+    (fork, head): (Store, Head),
+    theirs: &State,
+) -> Result<(State, BTreeMap<Digest, Digest>), VolumeError> {
     let attached = head.kinship.as_deref().filter(|kinship| kinship.adopted.is_none());
     let (parent, digest) =
         attached.and_then(|it| it.ancestors.last().zip(it.pin)).ok_or(VolumeError::Unrelated)?;
@@ -196,13 +209,16 @@ async fn start_of((fork, head): (Store, Head), theirs: &State) -> Result<State, 
         .and_then(|pin| pin.base.pinned(&head.framing()))
         .map_err(|why| VolumeError::DamagedObject(format!("{}/{pin_key}", parent.url), why))?
         .runs;
-    let changes: Vec<Change> = match from_lanes {
+    let (changes, digests): (Vec<Change>, _) = match from_lanes {
         Some(stored) => {
             let url = format!("{}/{key}", fork.url()?);
+            let without_digests =
+                |_| Ok((key.decode(&head.framing(), &stored.bytes)?, BTreeMap::new()));
             key.decode(&head.framing(), &stored.bytes)
+                .or_else(without_digests)
                 .map_err(|why| VolumeError::DamagedObject(url, why))?
         }
-        None => Vec::new(),
+        None => Default::default(),
     };
     let lineage = Lineage::of(fork.url()?, &head);
     let head = Head {
@@ -219,10 +235,6 @@ async fn start_of((fork, head): (Store, Head), theirs: &State) -> Result<State, 
         let reader = reader_of(&fork, &head);
         (reader.clone(), Lookup::new(reader, runs, changes))
     };
-    Ok(State {
-        store: fork,
-        view: StoredView { tails: Tails::of(&head), head, reader },
-        lookup,
-        lineage,
-    })
+    let view = StoredView { tails: Tails::of(&head), head, reader };
+    Ok((State { store: fork, view, lookup, lineage }, digests))
 }

@@ -13,11 +13,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use rustix::fs::{
-    AtFlags, FlockOperation, RenameFlags, fcntl_lock, renameat, renameat_with, unlinkat,
+    AtFlags, FlockOperation, RenameFlags, fcntl_lock, renameat, renameat_with, symlinkat, unlinkat,
 };
 use rustix::io::Errno;
 use tarn_format::Stamp;
 
+use super::databases::{PLACEHOLDER, is_log};
 use super::decision::Plan;
 use super::target::{Found, Tree};
 use crate::VolumeError;
@@ -47,14 +48,15 @@ pub(super) struct Steps<'a> {
 /// The directory with the copies. Each step finds it by name, so none is taken once another merge has begun to remove it.
 #[derive(Clone)]
 pub(super) struct Private {
+    pub(super) home: Tree,
     pub(super) name: String,
     /// Whoever owns the tree could put another in its place.
     pub(super) ino: u64,
 }
 
 impl Private {
-    fn open(&self, tree: &Tree) -> io::Result<File> {
-        match tree.find(self.name.as_ref())? {
+    pub(super) fn open(&self) -> io::Result<File> {
+        match self.home.find(self.name.as_ref())? {
             Some(found) if found.metadata()?.ino() == self.ino => Ok(found),
             _ => Err(io::Error::other("the merge's private directory has been taken away")),
         }
@@ -139,18 +141,18 @@ impl Steps<'_> {
     /// Changes the database of `row` and then the files `beside` it, under a lock that keeps SQLite from reading a mixture.
     async fn change_database(&self, row: usize, beside: &[usize]) -> io::Result<()> {
         let (path, is_taken) = (&self.plan.rows[row].path, self.plan.is_taken[row]);
-        let change = async |row: usize| match self.plan.rows[row].theirs {
-            Some(_) => self.place(row).await,
-            None => self.remove_file(row).await,
-        };
+        let has_logs = beside.iter().any(|it| is_log(&self.plan.rows[*it].path));
+        if is_taken && has_logs && self.plan.rows[row].theirs.is_some() {
+            return self.replace_database(row, beside).await;
+        }
         let _lock = if is_taken {
             // Whoever waited for a lock on the old file would go on with that, beside the new log.
             let (private, copy) = (self.private.clone(), self.copy_of(row));
-            let lock_copy = move |tree: &Tree, _: &Path| {
-                copy.map(|name| lock(&path_of(&private.open(tree)?).join(name))).transpose()
+            let lock_copy = move |_: &Tree, _: &Path| {
+                copy.map(|name| lock(&path_of(&private.open()?).join(name))).transpose()
             };
             let lock = self.tree.try_on(path, lock_copy).await?;
-            change(row).await?;
+            self.change_file(row).await?;
             lock
         } else if let Some(stamp) = self.stamps.get(&row) {
             let lock =
@@ -163,9 +165,46 @@ impl Steps<'_> {
             None
         };
         for row in beside {
-            change(*row).await?;
+            self.change_file(*row).await?;
         }
         Ok(())
+    }
+
+    /// No lock outlives a kill. So while its logs change, a database's path has a [`PLACEHOLDER`].
+    async fn replace_database(&self, row: usize, beside: &[usize]) -> io::Result<()> {
+        let (path, old) = (&self.plan.rows[row].path, self.stamps.get(&row).copied());
+        let (private, name) = (self.private.clone(), format!("placeholder{row}"));
+        let made = Path::new(&private.name).join(&name);
+        let link = name.clone();
+        let make = move |_: &Tree, _: &Path| {
+            io::Result::Ok(symlinkat(PLACEHOLDER, private.open()?, link)?)
+        };
+        self.tree.try_on(path, make).await?;
+        let placeholder =
+            Some(patiently(&self.private.home, &made, self.is_stopped, read_stamp).await?);
+        self.put(name, row, old).await?;
+        // A log is what a program could have saved to, and the old database can come back until one has changed.
+        let (logs, others): (Vec<_>, Vec<_>) =
+            beside.iter().partition(|it| is_log(&self.plan.rows[**it].path));
+        for (number, file) in logs.into_iter().chain(others).enumerate() {
+            let Err(error) = self.change_file(file).await else { continue };
+            match old.filter(|_| number == 0) {
+                Some(old) => self.put(old.name(row), row, placeholder).await?,
+                None => {
+                    let why = format!("{error}. It cannot be opened until it has been merged");
+                    return Err(io::Error::other(why));
+                }
+            }
+            return Err(error);
+        }
+        self.put(self.copy_of(row).ok_or(Errno::NOENT)?, row, placeholder).await
+    }
+
+    async fn change_file(&self, row: usize) -> io::Result<()> {
+        match self.plan.rows[row].theirs {
+            Some(_) => self.place(row).await,
+            None => self.remove_file(row).await,
+        }
     }
 
     /// The name of the copy that is to go to the path of `row`, if there is one.
@@ -174,15 +213,14 @@ impl Steps<'_> {
         unit.filter(|_| self.plan.rows[row].theirs.is_some()).map(|unit| unit.to_string())
     }
 
-    async fn place(&self, row: usize) -> io::Result<()> {
-        let (path, stamp) = (&self.plan.rows[row].path, self.stamps.get(&row));
-        let (mut copy, mut flags) =
-            (self.copy_of(row).ok_or(Errno::NOENT)?, RenameFlags::NOREPLACE);
+    /// Moves `copy` from the private directory to the path of `row`, which must have a file with this `stamp`, or nothing.
+    async fn put(&self, mut copy: String, row: usize, stamp: Option<Stamp>) -> io::Result<()> {
+        let (path, mut flags) = (&self.plan.rows[row].path, RenameFlags::NOREPLACE);
         if let Some(stamp) = stamp {
             let (private, old, new) = (self.private.clone(), copy, stamp.name(row));
             (copy, flags) = (new.clone(), RenameFlags::EXCHANGE);
-            let name = move |tree: &Tree, _: &Path| {
-                let private = private.open(tree)?;
+            let name = move |_: &Tree, _: &Path| {
+                let private = private.open()?;
                 io::Result::Ok(renameat(&private, old, &private, new)?)
             };
             self.tree.try_on(path, name).await?;
@@ -190,9 +228,14 @@ impl Steps<'_> {
         let private = self.private.clone();
         let place = move |tree: &Tree, path: &Path| {
             let (parent, name) = tree.parent_of(path)?;
-            Ok(renameat_with(private.open(tree)?, &copy, parent, name, flags)?)
+            Ok(renameat_with(private.open()?, &copy, parent, name, flags)?)
         };
-        patiently(self.tree, path, self.is_stopped, place).await?;
+        patiently(self.tree, path, self.is_stopped, place).await
+    }
+
+    async fn place(&self, row: usize) -> io::Result<()> {
+        let (path, stamp) = (&self.plan.rows[row].path, self.stamps.get(&row).copied());
+        self.put(self.copy_of(row).ok_or(Errno::NOENT)?, row, stamp).await?;
         let shape = self.plan.rows[row].theirs.as_ref().map(|it| &it.shape);
         // It had to be open to be moved.
         match shape.filter(|it| it.is_closed()).map(|it| it.mode) {
@@ -207,7 +250,7 @@ impl Steps<'_> {
         let (private, new) = (self.private.clone(), self.stamps[&row].name(row));
         let remove = move |tree: &Tree, path: &Path| {
             let (parent, name) = tree.parent_of(path)?;
-            Ok(renameat_with(parent, name, private.open(tree)?, &new, RenameFlags::NOREPLACE)?)
+            Ok(renameat_with(parent, name, private.open()?, &new, RenameFlags::NOREPLACE)?)
         };
         patiently(self.tree, &self.plan.rows[row].path, self.is_stopped, remove).await
     }

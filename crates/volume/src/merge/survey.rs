@@ -97,11 +97,14 @@ impl Survey<'_> {
             Base::Merged(version) => row.base = version,
             Base::Unknown => row.is_base_unknown = true,
         }
+        // Either side may have had what an unfinished merge has offered it, and have gone back.
+        row.is_base_unknown |= !received.is_empty();
         for received in received {
             if source.are_alike(received.as_ref(), row.version()).await? {
                 (row.base, row.is_base_unknown) = (received, false);
             }
         }
+        row.is_base_unknown |= !row.offered.is_empty();
         if row.is_base_unknown || !source.are_alike(row.base.as_ref(), row.version()).await? {
             row.verdict = Verdict::Changed;
         }

@@ -9,24 +9,31 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use itertools::Itertools;
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2, readlinkat};
+use parking_lot::Mutex;
+use rustix::fs::readlinkat;
 use rustix::io::Errno;
 use tarn_format::{CHUNK_BYTES_MAX, Digest, Kind, Time};
 use tarn_host::blocking::Thread;
 
+use super::landings::{Landings, NAMES_PER_CALL, walk};
 use crate::VolumeError;
 use crate::content::{Digester, Shape, is_copied};
 use crate::error::At;
 use crate::guarded_path::path_of;
 use crate::source::{changed, data_ranges, kind_of, modified, read_xattrs};
 
-/// So many of the longest names fit in one path.
-const NAMES_PER_CALL: usize = 15;
+/// A path of so many names is always walked from the top, and so never leads into a directory that has just been moved.
+const FRESH_NAMES_MAX: usize = 45;
 
 /// Cheap to clone.
 #[derive(Clone)]
-pub(super) struct Tree(Arc<(File, PathBuf)>);
+pub(super) struct Tree(Arc<Shared>);
+
+struct Shared {
+    root: File,
+    path: PathBuf,
+    landings: Mutex<Landings>,
+}
 
 /// What a path led to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,20 +46,24 @@ pub(super) struct Found {
 
 impl Tree {
     pub(super) fn open(directory: &Path) -> Result<Self, VolumeError> {
-        Ok(Self(Arc::new((File::open(directory).at(directory)?, directory.to_owned()))))
+        Ok(Self::new(File::open(directory).at(directory)?, directory))
     }
 
     /// The tree at `directory`, whose errors are told as if it were this one.
     pub(super) fn beside(&self, directory: &File) -> Result<Self, VolumeError> {
-        Ok(Self(Arc::new((directory.try_clone().at(self.path())?, self.path().to_owned()))))
+        Ok(Self::new(directory.try_clone().at(self.path())?, self.path()))
+    }
+
+    fn new(root: File, path: &Path) -> Self {
+        Self(Arc::new(Shared { root, path: path.into(), landings: Mutex::default() }))
     }
 
     pub(super) fn root(&self) -> &File {
-        &self.0.0
+        &self.0.root
     }
 
     pub(super) fn path(&self) -> &Path {
-        &self.0.1
+        &self.0.path
     }
 
     /// Does `work` on a thread of its own, since any call may wait for the store.
@@ -74,23 +85,24 @@ impl Tree {
         self.try_on(path, work).await.at(&self.path().join(path))
     }
 
+    /// From now on, paths lead to where they do now, whatever has been moved.
+    pub(super) fn forget_landings(&self) {
+        *self.0.landings.lock() = Landings::default();
+    }
+
     /// Takes hold of whatever is at `path`, without opening its content.
     pub(super) fn find(&self, path: &Path) -> io::Result<Option<File>> {
-        let (flags, mut reached) = (OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, None);
-        let rules = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV | ResolveFlags::BENEATH;
-        for names in &path.iter().chunks(NAMES_PER_CALL) {
-            let from = reached.as_ref().unwrap_or(self.root());
-            reached = match openat2(from, PathBuf::from_iter(names), flags, Mode::empty(), rules) {
-                Ok(found) => Some(File::from(found)),
-                Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(None),
-                Err(Errno::XDEV) => {
-                    let why = "it is a mount point. Unmount it, or leave it out with --exclude";
-                    return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
-                }
-                Err(error) => return Err(error.into()),
-            };
+        if path.as_os_str().is_empty() {
+            return self.root().try_clone().map(Some);
         }
-        reached.map_or_else(|| self.root().try_clone(), Ok).map(Some)
+        if path.iter().nth(NAMES_PER_CALL).is_none() {
+            return walk(self.root(), path);
+        }
+        let nearest = match path.iter().nth(FRESH_NAMES_MAX) {
+            Some(_) => self.0.landings.lock().nearest(self.root(), path)?,
+            None => Landings::default().nearest(self.root(), path)?,
+        };
+        nearest.map_or(Ok(None), |(landing, rest)| walk(&landing, rest))
     }
 
     /// The same for what must be there.

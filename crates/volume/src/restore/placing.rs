@@ -6,15 +6,15 @@
 mod losses;
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags, RenameFlags, openat, renameat_with};
 use rustix::io::Errno;
 
-use self::losses::Accepted;
+use self::losses::{Accepted, visit_files};
 use super::Existing;
 use crate::VolumeError;
 use crate::error::At;
@@ -60,6 +60,16 @@ impl Destination {
             });
         }
         Ok(arrivals.into_iter().map(|it| it.spare_name).collect())
+    }
+
+    /// Shows `visit` the regular files at `name` or below it.
+    pub(super) fn visit_files(
+        &self,
+        name: &OsStr,
+        visit: &mut dyn FnMut(&File, &Metadata, &Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let device = self.directory.metadata()?.dev();
+        visit_files(&find(&self.directory, name)?, &self.path.join(name), device, visit)
     }
 
     fn place(

@@ -29,10 +29,10 @@ pub(crate) struct Scratch {
     pub(crate) name: String,
 }
 
-/// One whose command was killed after it had [kept](Scratch::keep) it.
-pub(crate) struct Kept {
+/// One whose command was killed. No other command touches it.
+pub(crate) struct Abandoned {
     pub(crate) scratch: Scratch,
-    _lock: File,
+    lock: File,
 }
 
 impl Scratch {
@@ -83,40 +83,36 @@ impl Scratch {
         remove(parent, self.name_with(LOCK).as_ref())
     }
 
-    /// Gives the lock if it had been kept.
-    fn remove_if_abandoned(&self, parent: &File) -> io::Result<Option<File>> {
-        let mut lock = self.open_lock(parent, OFlags::RDONLY | OFlags::NONBLOCK)?;
-        let found = lock.metadata()?;
-        if !found.is_file()
-            || (found.uid(), found.mode() & 0o1777) != (geteuid().as_raw(), LOCK_MODE)
-        {
-            return Ok(None);
-        }
+    /// The directory, if it is the caller's and has not been kept. Its command may be alive.
+    pub(crate) fn open_unkept(&self, parent: &File) -> io::Result<Option<File>> {
+        self.open(parent, COPYING)?.map_or_else(|| self.open(parent, DISCARDED), |it| Ok(Some(it)))
+    }
+
+    /// Takes it from its command, if that was the caller's and has ended.
+    pub(crate) fn take_over(&self, parent: &File) -> io::Result<Abandoned> {
+        let lock = self.open_own_lock(parent)?;
         flock(&lock, FlockOperation::NonBlockingLockExclusive)?;
-        let mut ino = [0; 8];
-        if lock.metadata()?.len() == 0 {
-            // Nothing had been copied, so the directory is empty if it is there.
-            _ = fs::remove_dir(path_of(parent).join(self.name_while_copying()));
-            return self.remove_lock(parent).map(|()| None);
-        }
-        lock.read_exact(&mut ino)?;
-        let open = |ending| match open_directory(parent, self.name_with(ending).as_ref()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok::<_, io::Error>(None),
-            Ok(it) if it.metadata()?.ino() != u64::from_le_bytes(ino) => Ok(None),
-            opened => opened.map(Some),
-        };
-        if open(COPYING)?.is_some() {
+        if self.open(parent, COPYING)?.is_some() {
             self.rename(parent, DISCARDED)?;
         }
-        if open("")?.is_some() {
-            return Ok(Some(lock));
+        Ok(Abandoned { scratch: Self { name: self.name.clone() }, lock })
+    }
+
+    fn open(&self, parent: &File, ending: &str) -> io::Result<Option<File>> {
+        let mut ino = Vec::new();
+        self.open_own_lock(parent)?.take(8).read_to_end(&mut ino)?;
+        match open_directory(parent, self.name_with(ending).as_ref()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Ok(it) if ino != it.metadata()?.ino().to_le_bytes() => Ok(None),
+            opened => opened.map(Some),
         }
-        if let Some(directory) = open(DISCARDED)? {
-            let mut entries = fs::read_dir(path_of(&directory))?;
-            entries.try_for_each(|entry| remove(&directory, &entry?.file_name()))?;
-            fs::remove_dir(path_of(parent).join(self.name_with(DISCARDED)))?;
-        }
-        self.remove_lock(parent).map(|()| None)
+    }
+
+    fn open_own_lock(&self, parent: &File) -> io::Result<File> {
+        let lock = self.open_lock(parent, OFlags::RDONLY | OFlags::NONBLOCK)?;
+        let found = lock.metadata()?;
+        let is_own = (found.uid(), found.mode() & 0o1777) == (geteuid().as_raw(), LOCK_MODE);
+        (found.is_file() && is_own).then_some(lock).ok_or(io::ErrorKind::PermissionDenied.into())
     }
 
     fn open_lock(&self, parent: &File, flags: OFlags) -> io::Result<File> {
@@ -134,17 +130,27 @@ impl Scratch {
     }
 }
 
-/// Removes, as far as it can, the unfinished copies that the caller's killed commands have left in `parent`. Gives the finished ones.
-pub(crate) fn clear_abandoned(parent: &File, prefix: &str) -> Vec<Kept> {
+impl Abandoned {
+    /// Removes it, unless it had been [kept](Scratch::keep). Returns whether it has.
+    pub(crate) fn clear(&self, parent: &File) -> io::Result<bool> {
+        let scratch = &self.scratch;
+        if self.lock.metadata()?.len() == 0 {
+            // Nothing had been copied, so the directory is empty if it is there.
+            _ = fs::remove_dir(path_of(parent).join(scratch.name_while_copying()));
+        } else if scratch.open(parent, "")?.is_some() {
+            return Ok(false);
+        } else if let Some(directory) = scratch.open(parent, DISCARDED)? {
+            let mut entries = fs::read_dir(path_of(&directory))?;
+            entries.try_for_each(|entry| remove(&directory, &entry?.file_name()))?;
+            fs::remove_dir(path_of(parent).join(scratch.name_with(DISCARDED)))?;
+        }
+        scratch.remove_lock(parent).map(|()| true)
+    }
+}
+
+/// Those that have a lock in `parent`, whoever has made them.
+pub(crate) fn all_in(parent: &File, prefix: &str) -> Vec<Scratch> {
     let entries = fs::read_dir(path_of(parent)).into_iter().flatten().flatten();
     let names = entries.filter_map(|it| Some(it.file_name().to_str()?.strip_suffix(LOCK)?.into()));
-    let mut kept = Vec::new();
-    for name in Vec::from_iter(names.filter(|name: &String| name.starts_with(prefix))) {
-        let scratch = Scratch { name };
-        match scratch.remove_if_abandoned(parent) {
-            Ok(found) => kept.extend(found.map(|_lock| Kept { scratch, _lock })),
-            Err(error) => tracing::info!("leaving {}: {error}", scratch.name),
-        }
-    }
-    kept
+    names.filter(|name: &String| name.starts_with(prefix)).map(|name| Scratch { name }).collect()
 }

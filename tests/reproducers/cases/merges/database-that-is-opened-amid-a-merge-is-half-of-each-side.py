@@ -48,7 +48,7 @@ def run(rig):
     old = (parent / "db").stat().st_ino
     merge = subprocess.Popen([rig.binary, "merge", "s3://b/fork", parent], env=rig.env, stdout=subprocess.DEVNULL)
     if not os.environ.get("CONTROL"):
-        while merge.poll() is None and (parent / "db").stat().st_ino == old:
+        while merge.poll() is None and (parent / "db").lstat().st_ino == old:
             time.sleep(0.005)
         state_of(parent)
     status, state = merge.wait(), state_of(parent)

@@ -1,36 +1,54 @@
-"""A merge of a chain of directories takes time that grows with the square of its depth.
+"""The calls of a merge that adds a chain of directories, changes it or removes it grow no faster than its depth.
+
+DEPTH=5000 tries a longer one.
 
 Kind: broken-promise
-Promise: its time grows no faster than what has changed.
-Cause: every look at a row walks the whole path from the merge's directory (`Tree::find`), and the daemon answers each name.
-Fix: keep a descriptor of each row's parent, and go from that.
-
-It was there in 0.2.0. CONTROL=1 makes the directories side by side.
 """
 import os
+import re
 import time
 
+from rig import sh
 
-def seconds_for(rig, count):
-    url = f"s3://b/parent{count}"
-    rig.tarn("create", url, check=True)
-    parent = rig.mount(f"parent{count}", url=url)
-    rig.tarn("fork", url, f"{url}-fork", check=True)
-    directory = os.open(rig.mount(f"fork{count}", url=f"{url}-fork"), os.O_RDONLY)
-    for number in range(count):
-        os.mkdir(str(number), dir_fd=directory)
-        if not os.environ.get("CONTROL"):
-            above, directory = directory, os.open(str(number), os.O_RDONLY, dir_fd=directory)
-            os.close(above)
+DEPTH = int(os.environ.get("DEPTH", "420"))
+TIMEOUT = 120 + DEPTH // 5
+
+
+def descend(top, depth, work):
+    directory = os.open(top, os.O_RDONLY)
+    for _ in range(depth):
+        work(directory)
+        above, directory = directory, os.open("d", os.O_RDONLY, dir_fd=directory)
+        os.close(above)
     os.close(directory)
-    rig.umount(f"fork{count}").check_returncode()
-    began = time.monotonic()
-    rig.tarn("merge", f"{url}-fork", parent, check=True)
-    return time.monotonic() - began
+
+
+def calls_for(rig, depth):
+    url, name = f"s3://b/parent{depth}", f"parent{depth}"
+    rig.tarn("create", url, check=True)
+    parent = rig.mount(name, "--metrics-listen", "127.0.0.1:9400", url=url)
+    rig.tarn("fork", url, f"{url}-fork", check=True)
+    fork = rig.mount(f"fork{depth}", url=f"{url}-fork")
+
+    def calls():
+        metrics = sh(*rig.host(name), "curl", "-s", "--noproxy", "*", "http://127.0.0.1:9400/metrics")
+        return sum(map(int, re.findall(r"^tarn_operation_seconds_count.* (\d+)$", metrics, re.MULTILINE)))
+
+    def merge():
+        before, began = calls(), time.monotonic()
+        assert len(rig.tarn("merge", f"{url}-fork", parent, check=True, timeout=TIMEOUT).stdout.splitlines()) >= depth
+        print(f"{depth}: {time.monotonic() - began:.1f} s, {calls() - before} calls")
+        return calls() - before
+
+    descend(fork, depth, lambda it: os.mkdir("d", dir_fd=it))
+    added = merge()
+    descend(fork, depth, lambda it: os.symlink("x", "link", dir_fd=it))
+    changed = merge()
+    sh("rm", "-r", fork / "d")
+    return added, changed, merge()
 
 
 def run(rig):
     rig.start(latency="0-0")
-    short, long = seconds_for(rig, 200), seconds_for(rig, 1200)
-    print(f"{short:.1f} s and {long:.1f} s")
-    rig.expect(long < 12 * short, f"200 directories took {short:.1f} s, and 1,200 took {long:.1f} s")
+    for what, short, long in zip(("added", "changed", "removed"), calls_for(rig, DEPTH // 6), calls_for(rig, DEPTH), strict=True):
+        rig.expect(0 < long < 12 * short, f"a chain that was {what} took {short} calls, and one of six times its depth {long}")

@@ -1,13 +1,6 @@
-"""While root merges into a user's workspace, that user's `git add -A` fails, and watchers that have no handler for errors exit.
-
-Root has the keys, so it is root that merges and restores. Both commands put a lock file and a directory that only root can read into the tree.
-`git add -A` stops at the file. `node --watch-path` and chokidar raise `EACCES`, on any mount. If the user merges, `git add -A` stages
-those names instead. The control lets the merge end first.
+"""While root merges into a user's workspace, that user's `git add -A` works, and stages nothing of the merge's.
 
 Kind: broken-promise
-Promise: docs/operations.md: `tarn merge` brings a fork's work in "while others go on working there".
-Cause: crates/volume/src/restore/scratch.rs makes `.tarn-merge-*.lock` and its directory in the target, for their maker alone. Only read.
-Fix: keep them out of the tree that programs see, or let anybody who can read the target read the lock and list an outer directory.
 """
 import os
 import subprocess

@@ -56,7 +56,7 @@ impl Accepted {
 }
 
 /// Passes over what the caller cannot reach, which bars no rename of theirs.
-fn visit_files(
+pub(super) fn visit_files(
     tree: &File,
     path: &Path,
     device: u64,
