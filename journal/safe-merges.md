@@ -26,6 +26,24 @@ A parent with a thousand forks that merge only with it has no such marks, and pa
 **Records of e47d27c6.** They have no order between the two directions, and no terms. We could have trusted a version that the target still has, but a source that was restored from a backup would then take work back. So all their bases are unknown.
 The new numbers follow the old layout, where that release does not look. If it writes the record again they are gone, which makes the bases unknown again. So no level is needed.
 
+That release also left no marks. We could have doubted every path of every older fork, which would make each one's first merge a wall of conflicts. Instead that first merge follows the pins through the whole family, and doubts the paths of each record that crosses its way.
+New volumes have level 2, so no level tells an older fork. A field in `kinship` does. Release 0.2.0 drops it when it writes the head, which only brings the search back: four requests for each relative, 64 relatives at a time.
+
+## After a kill
+
+An offered version was the base where the target had it, and the earlier base stood elsewhere. But a path with its old version may have been merged and then reverted.
+
+| How to tell | Why not |
+| --- | --- |
+| Do not: each such path is a conflict | A merge that is killed early could no longer just be run again, and `--ours` would then drop the fork's work. |
+| Whether the target still has the same inode | It says nothing of an added file, and `mv` undoes a rename with the same inode. |
+| Count a step as taken if its copy has gone | A half-removed private directory would then turn the fork's work into the target's removals. |
+| **Count a step as not taken if the private directory shows so** | Chosen. Each rename changes that directory in the same transaction. All other offers leave the base unknown. |
+
+The *itinerary* there names the record, so the merge of any fork can withdraw those offers before it clears the directory. A merge that ends without some paths does the same for itself. It must be durable before the offer, which costs one more round trip.
+
+A merge in the other direction first left such a path alone if its source had the earlier base. The 108th random family then lost a removal that way, with status 0. It is a conflict now, and so is each path that the killed merge never reached, since that direction cannot read the directory.
+
 ## The conditional rename
 
 | How the merge names the version that it saw | Why not |
@@ -46,11 +64,14 @@ The first version stopped there, and a server that opened the database during th
 An attack then found that a mere reader between the database's rename and its log's corrupted it. So the merge holds a lock on its copy, or on a database that stays, until the files beside it are in place. It does not lock a file that goes, since a waiter would go on with that one.
 A program that has opened the old file and has yet to take its first lock is not seen, as with any rename.
 
+No lock outlives a kill, and no order of the two renames is safe: either database may be torn without its own log. One transaction for several names would need the kernel's entries to be mended behind its back.
+So the database is first exchanged for a symbolic link that leads nowhere, then its logs change, and then the new database takes the link's place. SQLite can neither open nor create it meanwhile, and leaves the logs alone. A plain file would not do, since SQLite takes its first page from the log.
+The cost is that a program which opens it in those milliseconds gets an error, where it used to wait for the lock.
+
 ## What it costs
 
 Each change of the record reads both heads again, and a merge lists `merge/` once. That is three more round trips in a row. A removed tree takes a rename and an unlink for each file, where it took one rename and those unlinks.
 
 ## What is left
 
-False conflicts at files that were only in the parent's lanes, and the private names that a user cannot read. Both have cases.
-So do three finds of [the attack](attacks/safe-merges.md): a removal after a killed merge, e47d27c6's merges between siblings, and the time of a deep tree. A kill between a database and its log has none. The eight fixes after that attack have had no other.
+Release 0.2.0's merges from a fork that has since been destroyed leave no trace. A purge leaves the record's paths and digests, since to drop them would give false bases. A watcher that enters `.git` gets `EACCES` during root's merge, and only a daemon that hid the name could end that.
