@@ -42,7 +42,8 @@ An offered version was the base where the target had it, and the earlier base st
 
 The *itinerary* there names the record, so the merge of any fork can withdraw those offers before it clears the directory. A merge that ends without some paths does the same for itself. It must be durable before the offer, which costs one more round trip.
 
-A merge in the other direction first left such a path alone if its source had the earlier base. The 108th random family then lost a removal that way, with status 0. It is a conflict now, and so is each path that the killed merge never reached, since that direction cannot read the directory.
+A merge in the other direction first left such a path alone if its source had the earlier base. A random family then lost a removal that way, with status 0. It is a conflict now, and so is each path that the killed merge never reached, since that direction cannot read the directory.
+Three more families showed that it must also record each offered version that it finds in its source, or the next edit there is a false conflict.
 
 ## The conditional rename
 

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
 use tarn_format::{Digest, Key};
 
 use crate::content::{digest_of, read_digest};
-use crate::lookup::{Lookup, each};
+use crate::inode::Inode;
+use crate::lookup::{LOOKUPS_AT_ONCE, Lookup};
 use crate::stored_view::StoredView;
 
 /// A fork must not take longer the larger its parent's files are.
@@ -24,8 +26,9 @@ pub(super) async fn digests(
         value.is_some() && key.part().is_some_and(|part| part.extent().is_some())
     });
     let written = BTreeSet::from_iter(written.map(|(key, _)| key.ino()));
-    let files = each(written, |ino| lookup.bare(ino)).await.unwrap_or_default();
-    let files = files.iter().filter(|it| it.is_file() && it.linked().is_some());
+    let files = Vec::from_iter(written.into_iter().map(|ino| lookup.bare(ino).boxed()));
+    let files: Vec<_> = stream::iter(files).buffered(LOOKUPS_AT_ONCE).collect().await;
+    let files = files.iter().flatten().filter(|it| it.is_file() && it.linked().is_some());
     let mut files = Vec::from_iter(
         files.map(|it| (it.extents.iter().map(|(_, it)| u64::from(it.length)).sum::<u64>(), it)),
     );
@@ -35,9 +38,12 @@ pub(super) async fn digests(
         total += bytes;
         total <= DIGESTED_BYTES_MAX
     });
-    let digests = each(files, async |(_, file)| {
-        let bytes = read_digest(view, file).await.ok();
-        Ok::<_, ()>(bytes.map(|bytes| (digest_of(&file.extents), bytes)))
-    });
-    digests.await.into_iter().flatten().flatten().collect()
+    // Boxed, they keep the compiler from doubting that a fork can be sent to another thread.
+    let digests = Vec::from_iter(files.into_iter().map(|(_, file)| digest(view, file).boxed()));
+    let digests: Vec<_> = stream::iter(digests).buffered(LOOKUPS_AT_ONCE).collect().await;
+    digests.into_iter().flatten().collect()
+}
+
+async fn digest(view: &StoredView, file: &Inode) -> Option<(Digest, Digest)> {
+    Some((digest_of(&file.extents), read_digest(view, file).await.ok()?))
 }

@@ -29,7 +29,9 @@ pub(super) async fn set(
     // A merge that was killed may have put these in place, and not dated them.
     let left = plan.rows_with_news().filter(|row| {
         let row = &plan.rows[*row];
-        row.verdict == Verdict::Unchanged && row.has_base && !row.ours_is_directory()
+        let is_placed =
+            row.verdict == Verdict::Unchanged && row.has_base && !row.offered.is_empty();
+        is_placed && !row.ours_is_directory()
     });
     let rows = placed.chain(left).filter(|row| !unmerged.contains(row));
     let rows =

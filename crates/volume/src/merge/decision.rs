@@ -140,7 +140,7 @@ impl Plan {
         (0..self.rows.len()).filter(|row| match self.rows[*row].verdict {
             // An old version must not become the base because the target happens to have it, or has refused it.
             _ if self.rows[*row].may_be_old => self.is_taken[*row],
-            Verdict::Unchanged => !self.rows[*row].offered.is_empty(),
+            Verdict::Unchanged => self.rows[*row].is_unsettled(),
             Verdict::Agreed | Verdict::Changed | Verdict::Conflict => true,
             Verdict::LeftOut | Verdict::Unsaved => false,
         })

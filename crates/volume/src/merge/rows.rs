@@ -50,6 +50,8 @@ pub(super) struct Row {
     /// The database of whose files it is one.
     pub(super) database: Option<PathBuf>,
     pub(super) offered: Vec<Option<InodeSummary>>,
+    /// Whether `theirs` came by an unfinished merge the other way. That is recorded before it can change again.
+    pub(super) is_received: bool,
     /// It is looked for only where it can matter.
     pub(super) ours: Option<Found>,
     /// Whether the target has the base. This is known of a path that the fork has changed, or that has several names there.
@@ -99,8 +101,13 @@ impl Row {
         [start, theirs, self.present]
     }
 
+    /// Whether an unfinished merge has left the record in doubt.
+    pub(super) fn is_unsettled(&self) -> bool {
+        self.is_received || !self.offered.is_empty()
+    }
+
     pub(super) fn is_news(&self) -> bool {
-        self.verdict == Verdict::Changed || !self.offered.is_empty()
+        self.verdict == Verdict::Changed || self.is_unsettled()
     }
 }
 

@@ -101,7 +101,7 @@ impl Survey<'_> {
         row.is_base_unknown |= !received.is_empty();
         for received in received {
             if source.are_alike(received.as_ref(), row.version()).await? {
-                (row.base, row.is_base_unknown) = (received, false);
+                (row.base, row.is_base_unknown, row.is_received) = (received, false, true);
             }
         }
         row.is_base_unknown |= !row.offered.is_empty();

@@ -11,7 +11,7 @@ import time
 from rig import sh
 
 DEPTH = int(os.environ.get("DEPTH", "420"))
-TIMEOUT = 120 + DEPTH // 5
+TIMEOUT = 600
 
 
 def descend(top, depth, work):

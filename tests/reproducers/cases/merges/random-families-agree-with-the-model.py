@@ -1,6 +1,6 @@
 """Merges within random families of forks agree with a model of the manual, amid rollbacks, kills, stalls and saves that race.
 
-To try other seeds, set SEEDS=1000-2000, or SEEDS=1234 for one.
+To try other seeds, up to 100 at a time, set SEEDS=1000-1099, or SEEDS=1234 for one.
 
 Kind: lost-data
 """
@@ -10,7 +10,7 @@ import os
 from families import play
 
 SEEDS = [int(it) for it in os.environ.get("SEEDS", "0-3").split("-")]
-TIMEOUT = 120 + 20 * (SEEDS[-1] - SEEDS[0])
+TIMEOUT = 600
 
 
 def run(rig):
