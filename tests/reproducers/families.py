@@ -121,7 +121,8 @@ class Family:
             if len(self.volumes) < VOLUMES_MAX and (dice < 0.1 or step == 0):
                 volume.sync()
                 url, state = self.random.choice([(volume.url, volume.state), *volume.snapshots])
-                self.add(volume, state, "fork", url)
+                fork = self.add(volume, state, "fork", url)
+                self.doubt([fork] if self.has_rolled_back and url != volume.url else [])
             elif dice < 0.6:
                 self.edit(volume, self.random.choice(FILES))
             elif dice < 0.65 and self.is_wild:
@@ -230,8 +231,9 @@ class Family:
         printed, said = process.communicate()
         self.log.append(f"merge {url} {target.url} {merge.flags} {fault}: {process.returncode} {printed!r} {said[-400:]!r}")
         self.counts.update(["merges", *[f"{fault}s"] * bool(fault)])
-        assert process.returncode in (0, 8) or fault == "kill", "it has failed"
         found = target.read()
+        is_refused = fault == "save" and "has just been changed" in said and found == before | saved
+        assert process.returncode in (0, 8) or fault == "kill" or is_refused, "it has failed"
         if fault in (None, "stall"):
             self.judge(merge, process.returncode, printed, found)
             return
