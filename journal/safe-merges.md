@@ -26,8 +26,9 @@ A parent with a thousand forks that merge only with it has no such marks, and pa
 **Records of e47d27c6.** They have no order between the two directions, and no terms. We could have trusted a version that the target still has, but a source that was restored from a backup would then take work back. So all their bases are unknown.
 The new numbers follow the old layout, where that release does not look. If it writes the record again they are gone, which makes the bases unknown again. So no level is needed.
 
-That release also left no marks. We could have doubted every path of every older fork, which would make each one's first merge a wall of conflicts. Instead that first merge follows the pins through the whole family, and doubts the paths of each record that crosses its way.
-New volumes have level 2, so no level tells an older fork. A field in `kinship` does. Release 0.2.0 drops it when it writes the head, which only brings the search back: four requests for each relative, 64 relatives at a time.
+That release also left no marks. We could have doubted every path of every older fork, which would make each one's first merge a wall of conflicts. Instead a pair's first merge follows the pins through the whole family, and doubts the paths of each record that crosses its way.
+That takes four requests for each relative, 64 relatives at a time, even if 0.2.0 has never seen the family. New volumes have level 2, so no level tells. We tried a field in `kinship`, on the wrong guess that 0.2.0 would pass over it: it refuses such a head.
+An empty record under each new fork would do, for one more PUT in every fork. That was not built.
 
 ## After a kill
 

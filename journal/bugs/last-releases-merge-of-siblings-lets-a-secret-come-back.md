@@ -6,6 +6,6 @@
 
 **Cause.** That release left its record under the giver alone, so the file passed for the sibling's own work.
 
-**Fix.** The first merge of an older fork [reads the whole family's records](../safe-merges.md#when-a-base-is-unknown). That cannot help once the giver has been destroyed.
+**Fix.** A pair's first merge [reads the whole family's records](../safe-merges.md#when-a-base-is-unknown). That cannot help once the giver has been destroyed.
 
 **Test.** `tests/reproducers/last_release_merges.py`.

@@ -23,10 +23,6 @@ pub struct Kinship {
     /// keeps `ancestors` only until its pin has gone.
     #[serde(skip)]
     #[n(5)] pub adopted: Option<(Epoch, WriterId)>,
-    /// Set by the releases whose merges leave their marks under each fork on their way. Release 0.2.0 drops it, which costs
-    /// a merge only time.
-    #[serde(skip)]
-    #[n(6)] pub has_marks_of_merges: Option<bool>,
 }
 
 /// A fork's head passes through these in order.

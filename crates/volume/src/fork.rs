@@ -399,7 +399,6 @@ impl Claim {
             ancestors: ancestors(parent.url()?, &moment.head),
             pin: Some(base(&moment.head, &moment.tails).digest()),
             adopted: None,
-            has_marks_of_merges: Some(true),
         };
         let (manifest, ()) =
             try_join(self.checkpoint(parent, moment, epoch), self.keep_start(parent, moment))

@@ -60,7 +60,7 @@ fn a_fork_or_a_volume_that_has_been_forked_in_format_3() {
         has_pins: true,
         ancestors,
         pin: Some(0xabc),
-        ..Kinship::default()
+        adopted: None,
     };
     let head = Head { kinship: Some(Box::new(kinship)), ..samples::head() };
     check_positional("head-of-a-fork", 3, head);

@@ -76,7 +76,6 @@ pub(crate) fn full_head() -> Head {
         ancestors,
         pin: Some(0xabc),
         adopted: Some((Epoch(66), WriterId(67))),
-        has_marks_of_merges: None,
     };
     let testimony = Testimony {
         epoch: Epoch(16),

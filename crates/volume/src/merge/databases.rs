@@ -6,12 +6,10 @@ use std::path::{Path, PathBuf};
 
 use tarn_format::Kind;
 
-use super::rows::{Row, Verdict};
+use super::rows::{Row, Verdict, is_placeholder};
 use crate::content::Shape;
 
 const ENDINGS: [&str; 3] = ["-wal", "-journal", "-shm"];
-/// The text of a symbolic link that leads nowhere. SQLite can neither open nor create a database there, and leaves its logs alone.
-pub(super) const PLACEHOLDER: &str = ".tarn-merge-unfinished/run tarn merge again";
 const NAME_BYTES_MAX: usize = 255;
 /// Every size of page is a multiple of this.
 const PAGE_BYTES_MIN: u64 = 512;
@@ -26,10 +24,6 @@ pub(super) fn beside(path: &Path) -> Option<PathBuf> {
 /// Whether a file beside a database has some of its pages. SQLite rebuilds the other.
 pub(super) fn is_log(path: &Path) -> bool {
     !path.as_os_str().as_bytes().ends_with(b"-shm")
-}
-
-pub(super) fn is_placeholder(shape: &Shape) -> bool {
-    shape.target == PLACEHOLDER
 }
 
 /// The paths of `database` and of the files beside it.

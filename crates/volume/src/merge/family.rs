@@ -15,11 +15,10 @@ use crate::VolumeError;
 use crate::lookup::each;
 use crate::pins::holder_of;
 
-/// The paths that other pairs have merged into or out of the branch of a fork on the way, if that is older than marks.
+/// The paths that other pairs have merged into or out of the branch of a fork on the way.
 pub(super) async fn unmarked_detours(pair: &Pair) -> Result<BTreeSet<PathBuf>, VolumeError> {
-    let kinships = pair.way.iter().filter_map(|(_, head)| head.kinship.as_deref());
-    let unmarked = Vec::from_iter(kinships.filter(|it| it.has_marks_of_merges != Some(true)));
-    let Some(oldest) = unmarked.first().and_then(|it| it.ancestors.first()) else {
+    let way = Vec::from_iter(pair.way.iter().filter_map(|(_, head)| head.kinship.as_deref()));
+    let Some(oldest) = way.first().and_then(|it| it.ancestors.first()) else {
         return Ok(BTreeSet::new());
     };
     let members = members(&pair.stores[1], (oldest.url.clone(), oldest.id)).await?;
@@ -29,7 +28,7 @@ pub(super) async fn unmarked_detours(pair: &Pair) -> Result<BTreeSet<PathBuf>, V
     };
     let crosses = |key: &MergeKey| match *key {
         MergeKey::Record(from, to) if !pair.keys().contains(key) => {
-            unmarked.iter().any(|it| is_in_branch(from, it.id) != is_in_branch(to, it.id))
+            way.iter().any(|it| is_in_branch(from, it.id) != is_in_branch(to, it.id))
         }
         _ => false,
     };
@@ -56,12 +55,13 @@ async fn members(
         Ok::<_, VolumeError>((((store.clone(), head), keys), Vec::from_iter(forks)))
     };
     let read = async |(url, id): (String, ForkId)| match read(&url, id).await {
-        Err(VolumeError::Missing | VolumeError::Unrelated) => Ok(None),
-        Err(VolumeError::Store(StoreError::Refused(why))) => {
-            tracing::warn!("cannot see what release 0.2.0 may have merged from {url}: {why}");
+        Ok(found) => Ok(Some((id, found))),
+        Err(VolumeError::Store(error)) if !matches!(error, StoreError::Refused(_)) => Err(error),
+        // A relative that is damaged, half made or out of these keys' reach holds up no merge.
+        Err(why) => {
+            tracing::info!("cannot see what release 0.2.0 may have merged from {url}: {why}");
             Ok(None)
         }
-        found => found.map(|it| Some((id, it))),
     };
     let (mut members, mut generation) = (BTreeMap::new(), BTreeSet::from([oldest]));
     while !generation.is_empty() {

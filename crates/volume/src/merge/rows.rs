@@ -5,12 +5,18 @@ use std::path::PathBuf;
 use futures::future::try_join;
 use tarn_format::{Attributes, Digest, Entry, InodeSummary, Kind, Reason};
 
-use super::databases::is_placeholder;
 use super::source::{Source, summary_of};
 use super::target::{Found, Tree};
 use crate::VolumeError;
 use crate::content::{Shape, digest_of};
 use crate::state::State;
+
+/// The text of a symbolic link that leads nowhere. SQLite can neither open nor create a database there, and leaves its logs alone.
+pub(super) const PLACEHOLDER: &str = ".tarn-merge-unfinished/run tarn merge again";
+
+pub(super) fn is_placeholder(shape: &Shape) -> bool {
+    shape.target == PLACEHOLDER
+}
 
 /// What has happened to one path since its base.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

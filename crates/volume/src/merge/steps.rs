@@ -18,8 +18,9 @@ use rustix::fs::{
 use rustix::io::Errno;
 use tarn_format::Stamp;
 
-use super::databases::{PLACEHOLDER, is_log};
+use super::databases::is_log;
 use super::decision::Plan;
+use super::rows::PLACEHOLDER;
 use super::target::{Found, Tree};
 use crate::VolumeError;
 use crate::error::At;
