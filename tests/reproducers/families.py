@@ -288,7 +288,7 @@ class Family:
             elif verdicts := merge.verdicts(path):
                 assert KEEP in merge.outcomes(verdicts), f"{path} was kept, and should be one of {verdicts}"
             elif path in FILES and not merge.flags and merge.is_of_present() and theirs.content != mine.content:
-                is_own_work = theirs.event != merge.source.start[path].event
+                is_own_work = theirs.content != merge.source.start[path].content
                 assert not is_own_work or theirs.content in {it for _, it in mine.known}, f"work was not brought at {path}"
             self.counts["exact paths" if merge.verdicts(path) else "other paths"] += 1
             if child and merge.is_of_present() or merge.flags or theirs.content == mine.content:
