@@ -8,6 +8,6 @@
 
 **Fix.** Pins share most of their runs, so each run is read once, side by side, for the objects that it mentions (`upkeep/src/mentions.rs`). A pack in the pin's pack table is used, and one that no run mentions is not. Only any other takes a walk. That unmount took 7.5 s.
 
-**Left.** A purge's last check still walks each pin, since it must know that every one can be followed.
+A purge's last check still walked each pin, to know that every one could be followed. It now takes the same path as a deletion, and fails wherever that would spare an object only out of doubt.
 
 **Test.** The case of this name, which is a long one.

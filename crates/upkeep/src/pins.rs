@@ -76,6 +76,10 @@ async fn list(store: &Store) -> Result<(Vec<PinKey>, Vec<Fence>), StoreError> {
     Ok((pins.collect(), keys().filter_map(Fence::parse).collect()))
 }
 
+fn is_segment(object: &ObjectId) -> bool {
+    matches!(object, ObjectId::Segment { .. })
+}
+
 pub(crate) fn is_pack(object: &ObjectId) -> bool {
     matches!(object, ObjectId::Pack { .. } | ObjectId::Repack { .. })
 }
@@ -99,16 +103,35 @@ impl Pins {
         head: &Head,
         mut objects: Vec<ObjectId>,
     ) -> Result<Vec<ObjectId>, UpkeepError> {
-        let is_segment = |object: &ObjectId| matches!(object, ObjectId::Segment { .. });
+        match self.spare_pinned(head, &mut objects).await {
+            Ok(()) => {}
+            Err(error @ (UpkeepError::Store(_) | UpkeepError::Read(ReadError::Store(_)))) => {
+                return Err(error);
+            }
+            Err(UpkeepError::UnknownPins) => objects.retain(is_segment),
+            Err(error) => {
+                tracing::warn!("keeping every pack, since a pin cannot be followed: {error}");
+                objects.retain(|object| !is_pack(object));
+            }
+        }
+        Ok(objects)
+    }
+
+    /// Takes the others out of `objects`. It fails where [`Self::unpinned`] would spare some only because it cannot tell who needs them.
+    pub(crate) async fn spare_pinned(
+        &self,
+        head: &Head,
+        objects: &mut Vec<ObjectId>,
+    ) -> Result<(), UpkeepError> {
         if !head.has_pins() || objects.iter().all(is_segment) {
-            return Ok(objects);
+            return Ok(());
         }
         let mut bases = Vec::new();
         for hold in self.holds(head).await? {
             match hold {
                 Hold::Base(known) => bases.push(known),
                 Hold::Nothing => {}
-                Hold::Everything => return Ok(objects.into_iter().filter(is_segment).collect()),
+                Hold::Everything => return Err(UpkeepError::UnknownPins),
             }
         }
         let pinned = || bases.iter().map(|known| &known.pinned);
@@ -120,16 +143,9 @@ impl Pins {
             if !objects.iter().any(is_pack) {
                 break;
             }
-            match self.spare_packs(bases, &mut objects).await {
-                Ok(()) => {}
-                Err(error @ UpkeepError::Read(ReadError::Store(_))) => return Err(error),
-                Err(error) => {
-                    tracing::warn!("keeping every pack, since a pin cannot be followed: {error}");
-                    objects.retain(|object| !is_pack(object));
-                }
-            }
+            self.spare_packs(bases, objects).await?;
         }
-        Ok(objects)
+        Ok(())
     }
 
     /// Takes out of `objects` those that any of `bases` lists, or has a live chunk in.
@@ -156,23 +172,6 @@ impl Pins {
             }
             // The leases' messages share the thread.
             yield_now().await;
-        }
-        Ok(())
-    }
-
-    /// Fails if [`Self::unpinned`] would spare objects only because it cannot tell who needs them.
-    pub(crate) async fn check_known(&self, head: &Head) -> Result<(), UpkeepError> {
-        for hold in self.holds(head).await? {
-            match hold {
-                Hold::Base(known) => {
-                    known
-                        .packs
-                        .get_or_try_init(|| packs_of(&self.reader, &known.pinned.runs))
-                        .await?;
-                }
-                Hold::Nothing => {}
-                Hold::Everything => return Err(UpkeepError::UnknownPins),
-            }
         }
         Ok(())
     }

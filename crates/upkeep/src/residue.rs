@@ -57,10 +57,8 @@ pub async fn find_residue(
     for run in &head.manifest.runs {
         unused.remove(&run.contents.object);
     }
-    if !unused.is_empty() {
-        pins.check_known(head).await?;
-        let unpinned = pins.unpinned(head, unused.into_keys().collect()).await?;
-        residue.extend(unpinned.into_iter().map(Residue::Unused));
-    }
+    let mut unused = unused.into_keys().collect();
+    pins.spare_pinned(head, &mut unused).await?;
+    residue.extend(unused.into_iter().map(Residue::Unused));
     Ok(residue)
 }
