@@ -498,7 +498,7 @@ impl Handles {
             self.context.open.losses.record(&self.context.open.estate);
         }
         let has_lost_writes = is_unsaved || open.losses.lock().has_lost_writes();
-        if is_unsaved && self.context.open.being_saved().contains(&handle) {
+        if is_unsaved && self.context.open.is_being_saved(&open) {
             self.batches.note_untold_loss(handle);
         }
         self.batches.note_release(handle, has_lost_writes);

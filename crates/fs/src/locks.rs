@@ -8,18 +8,22 @@
 //! lock for the end of its work, as SQLite does after removing its journal. If the mount could still
 //! crash with that work unsaved, the next holder would find it half done.
 
+mod contenders;
 mod succession;
 mod table;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tarn_coordination::{Began, FinishReleases, Transaction};
 use tarn_format::{FileLock, Ino, Key, LockFamily, Part};
 use tarn_host::Moment;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use self::contenders::Contenders;
 pub(crate) use self::succession::Lockers;
 pub use self::table::LockRequest;
 use self::table::Locks;
@@ -59,6 +63,7 @@ pub struct FileLocks {
     context: Arc<Context>,
     commits: Arc<Commits>,
     held: Arc<Held>,
+    contenders: Contenders,
 }
 
 impl FileLocks {
@@ -66,7 +71,7 @@ impl FileLocks {
     pub const QUEUE_AFTER: Duration = Duration::from_millis(250);
 
     pub(crate) fn new(context: Arc<Context>, commits: Arc<Commits>, held: Arc<Held>) -> Self {
-        Self { context, commits, held }
+        Self { context, commits, held, contenders: Contenders::default() }
     }
 
     /// A lock that stands in the way of `request`.
@@ -130,6 +135,7 @@ impl FileLocks {
         let defers = !self.holds_lock(ino, request.owner);
         let (began, mut manners) =
             (self.context.host.now(), Manners { defers, ..Manners::default() });
+        let _turn = if defers { self.await_turn(ino, request).await } else { None };
         let mut deferring: Option<(FileLock, Moment)> = None;
         while let Some((obstacle, change)) = self.attempt_lock(ino, request, manners).await? {
             let is_queued = obstacle.family == LockFamily::Queued;
@@ -143,6 +149,21 @@ impl FileLocks {
             manners.overtakes = deferring.filter(|(_, since)| now >= *since + DEFERENCE).unzip().0;
         }
         Ok(())
+    }
+
+    /// Waits for a turn to contend, or until another thread has given the owner a lock on the file.
+    async fn await_turn(&self, ino: Ino, request: LockRequest) -> Option<OwnedSemaphorePermit> {
+        let mut turn = pin!(self.contenders.turn(ino, request));
+        while !self.holds_lock(ino, request.owner) {
+            if let Ok(turn) = timeout(SUSPICION, &mut turn).await {
+                return turn;
+            }
+            // As with a contender, only an outage uses up the deadline of its call.
+            if !self.context.mount.is_out_of_reach() {
+                Began::At(self.context.host.now()).make_current();
+            }
+        }
+        None
     }
 
     /// Gives up the place in the queue of a wait that has ended without the lock. If that fails,

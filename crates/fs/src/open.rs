@@ -4,6 +4,7 @@ mod audience;
 pub(crate) mod kept;
 mod reporting;
 mod succession;
+mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -18,6 +19,7 @@ use tarn_host::Moment;
 use self::audience::Audience;
 pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
+use self::written::{Place, Written};
 use crate::account::Account;
 use crate::error::require;
 use crate::limits::HANDLES;
@@ -47,6 +49,7 @@ pub(crate) struct OpenFile {
     pub(crate) lost_pages: Mutex<LostPages>,
     /// The round in which pages of a mapping were last staged, and the number of fills by then.
     written_back: Mutex<Option<(u64, u64)>>,
+    among_written: Mutex<Place>,
     /// The committed file as this mount last saw it. The lock of `staged` comes first.
     pub(crate) seen: Mutex<Seen>,
     /// A handle that was opened with `O_TRUNC`, until the file's next bytes are committed. The file is being
@@ -135,6 +138,7 @@ pub(crate) struct OpenFiles {
     pub(crate) marks: OwnMarks,
     tables: Mutex<Tables>,
     slots: Shares,
+    written: Written,
     pub(crate) losses: Losses,
     doomed_entered_in: Mutex<Life>,
     /// Whether a member of a run and an outsider have the same directory open. It spares every request the lock.
@@ -191,6 +195,7 @@ impl OpenFile {
 
     /// Notes that the staged writes have been committed or discarded.
     pub(crate) fn end_round(&self) {
+        self.among_written.lock().leave();
         self.round.fetch_add(1, Ordering::Relaxed);
         self.unsaved.lock().clear();
         *self.audience.lock() = Audience::Nobody;
@@ -266,11 +271,11 @@ impl Tables {
     /// Writers of different lives never share a file: the kernel would mix their mapped pages, and
     /// send the lost writes again through the new handle.
     fn prepare_to_write(&self, ino: Ino, life: Life) -> Result<()> {
-        let Some((file, _)) = self.files.get(&ino) else { return Ok(()) };
+        let Some((file, handles)) = self.files.get(&ino) else { return Ok(()) };
         let mut staged = file.staged.lock();
         if staged.life != life {
-            let writes = |open: &Arc<OpenHandle>| open.file.ino == ino && open.stake.is_some();
-            require(staged.life < life && !self.handles.values().any(writes), Cause::Lapsed)?;
+            let writes = |handle| self.handles[handle].is_writable();
+            require(staged.life < life && !handles.iter().any(writes), Cause::Lapsed)?;
             *staged = Staged::new(life);
         }
         Ok(())
@@ -342,6 +347,7 @@ impl OpenFiles {
                 page_fills: AtomicU64::new(0),
                 lost_pages: Mutex::new(LostPages::new(ino, self.estate.clone())),
                 written_back: Mutex::default(),
+                among_written: Mutex::new(Place::new(&self.written, (ino, handle))),
                 seen: Mutex::new(seen),
                 rewriter: Mutex::default(),
                 account: Mutex::default(),

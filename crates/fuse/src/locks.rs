@@ -134,8 +134,8 @@ impl Locks {
         for (ino, name, stretch) in self.given_up.inherit()? {
             let request = unlocking(name.0, family_of(name), stretch.clone());
             self.lock_owners.note_unlock(ino, request);
-            match self.files.find(|file| file.ino == ino) {
-                Some(file) => self.give_back(&file, request),
+            match self.files.find_on(ino, |_| true) {
+                Some((_, file)) => self.give_back(&file, request),
                 None => self.given_up.remove(ino, name, stretch),
             }
         }
@@ -202,7 +202,7 @@ impl Locks {
     /// its own process hands it over: at its exit, or from the thread that has filled it.
     fn guarded_by(&self, owner: u64, thread: Thread) -> Vec<(Handle, Whose)> {
         let (leader, is_living) = (thread.leader(), thread.is_living());
-        let mut guarded = self.files.select(|file| {
+        let whose = |file: &OpenFile| {
             let may_have_stored = || {
                 file.access.reads
                     && self.cache.nodes.has_been_stored_to(file.ino)
@@ -215,9 +215,12 @@ impl Locks {
             let is_own = file.holders.lock().include(owner, leader);
             let is_own = is_own && !(is_living && is_unfinished());
             is_own.then_some(Whose::Own).or_else(|| may_have_stored().then_some(Whose::Anybodys))
-        });
-        guarded.retain(|(handle, _)| self.filesystem.commits.has_staged(*handle));
-        guarded
+        };
+        let guarded = |handle| {
+            let file = self.files.get(handle).ok().filter(|file| file.access.writes)?;
+            Some((handle, whose(&file)?))
+        };
+        self.filesystem.commits.handles_with_staged().into_iter().filter_map(guarded).collect()
     }
 
     /// Ends the locks that belong to the open file itself and not to a process, and which therefore

@@ -140,6 +140,8 @@ impl OpenFile {
 /// An inode is open from before its first handle is added until after its last has been removed.
 pub(crate) struct OpenFiles {
     files: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
+    /// The same handles. The lock of `files` comes first.
+    by_inode: Mutex<BTreeSet<(Ino, Handle)>>,
     /// Those that have been removed, and whose locks an heir might still have to end.
     releasing: Mutex<BTreeMap<Handle, Arc<OpenFile>>>,
     /// Those of either kind that have ever had [`OpenFile::has_failed_unheard`].
@@ -159,6 +161,7 @@ impl OpenFiles {
         let (files, is_stopping, has_declined_polls, released) = Default::default();
         Self {
             files,
+            by_inode: Mutex::default(),
             releasing: Mutex::default(),
             failed_unheard: Mutex::default(),
             inodes: sharded(),
@@ -173,10 +176,16 @@ impl OpenFiles {
     /// Adds a file. It fails once writes have been stopped, since nothing would stop this file's.
     pub(crate) fn insert(&self, handle: Handle, file: OpenFile) -> Result<()> {
         let file = Arc::new(file);
-        self.files.lock().insert(handle, file.clone());
+        self.enter(handle, &file);
         file.opened_by.inspect(|thread| self.note_opening(file.ino, *thread, handle));
         self.record(handle, &file);
         if self.is_stopping.load(Ordering::Relaxed) { Err(Errno(libc::ENOTCONN)) } else { Ok(()) }
+    }
+
+    fn enter(&self, handle: Handle, file: &Arc<OpenFile>) {
+        let mut files = self.files.lock();
+        files.insert(handle, file.clone());
+        self.by_inode.lock().insert((file.ino, handle));
     }
 
     pub(crate) fn get(&self, handle: Handle) -> Result<Arc<OpenFile>> {
@@ -186,9 +195,10 @@ impl OpenFiles {
     pub(crate) fn remove(&self, handle: Handle) -> Option<Arc<OpenFile>> {
         let file = {
             let mut files = self.files.lock();
-            files
-                .remove(&handle)
-                .inspect(|it| _ = self.releasing.lock().insert(handle, it.clone()))?
+            let file = files.remove(&handle)?;
+            self.by_inode.lock().remove(&(file.ino, handle));
+            self.releasing.lock().insert(handle, file.clone());
+            file
         };
         self.forget_opening(handle, &file);
         Some(file)
@@ -215,6 +225,18 @@ impl OpenFiles {
         self.files.lock().values().find(|file| is_wanted(file)).cloned()
     }
 
+    /// The first handle on `ino` that `is_wanted`, which must not use this table.
+    pub(crate) fn find_on(
+        &self,
+        ino: Ino,
+        is_wanted: impl Fn(&OpenFile) -> bool,
+    ) -> Option<(Handle, Arc<OpenFile>)> {
+        let (files, by_inode) = (self.files.lock(), self.by_inode.lock());
+        let handles = by_inode.range((ino, Handle(0))..=(ino, Handle(u64::MAX)));
+        let found = handles.map(|(_, it)| (*it, &files[it])).find(|(_, file)| is_wanted(file));
+        found.map(|(handle, file)| (handle, file.clone()))
+    }
+
     /// The files that are open for writing.
     pub(crate) fn writers(&self) -> Vec<Arc<OpenFile>> {
         self.files.lock().values().filter(|file| file.access.writes).cloned().collect()
@@ -229,10 +251,7 @@ impl OpenFiles {
 
     /// One of the handles through which `ino` could be mapped for writing.
     pub(crate) fn mappable_for_writing(&self, ino: Ino) -> Option<(Handle, Arc<OpenFile>)> {
-        let files = self.files.lock();
-        let mut of_inode = files.iter().filter(|(_, file)| file.ino == ino);
-        let found = of_inode.find(|(_, file)| file.access.reads && file.access.writes);
-        found.map(|(handle, file)| (*handle, file.clone()))
+        self.find_on(ino, |file| file.access.reads && file.access.writes)
     }
 
     pub(crate) fn inodes(&self) -> BTreeSet<Ino> {

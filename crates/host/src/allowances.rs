@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-/// It keeps only the semaphores that are in use.
+/// It forgets the semaphores that are not in use.
 pub struct Allowances<Holder> {
     size: usize,
     holders: Mutex<BTreeMap<Holder, Weak<Semaphore>>>,
@@ -23,7 +23,9 @@ impl<Holder: Ord> Allowances<Holder> {
         let mut holders = self.holders.lock();
         holders.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| {
             let allowance = Arc::new(Semaphore::new(self.size));
-            holders.retain(|_, allowance| allowance.strong_count() > 0);
+            if holders.len().is_power_of_two() {
+                holders.retain(|_, allowance| allowance.strong_count() > 0);
+            }
             holders.insert(holder, Arc::downgrade(&allowance));
             allowance
         })

@@ -348,6 +348,6 @@ impl State {
     }
 
     pub(super) fn wake_watchers(&mut self, range: &KeyRange) {
-        self.watches.retain(|key, _| !range.contains(key));
+        self.watches.extract_if(range.clone(), |_, _| true).for_each(drop);
     }
 }

@@ -19,8 +19,16 @@ impl Mount {
 
     /// Stops this mount, and fails its runs, since `ino` has lost writes. They are `told` unless only runs' members have made or seen them.
     pub fn stop_for(&self, ino: Ino, is_told: bool) {
+        self.stop_for_all(&[(ino, is_told)]);
+    }
+
+    /// The same for any number of files. The record for an heir lists them all, and this writes it only once.
+    pub fn stop_for_all(&self, files: &[(Ino, bool)]) {
+        if files.is_empty() {
+            return;
+        }
         self.shared.with_state(|state| {
-            state.stop_for(ino, is_told);
+            files.iter().for_each(|(ino, is_told)| state.stop_for(*ino, *is_told));
             state.record_standing();
         });
     }

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use super::OpenFiles;
+use super::{OpenFiles, OpenHandle};
 use crate::Handle;
 
 /// How often a call that waits for them looks again.
@@ -20,6 +20,10 @@ impl OpenFiles {
 
     pub(crate) fn has_kept(&self) -> bool {
         !self.tables.lock().kept.is_empty()
+    }
+
+    pub(crate) fn is_being_saved(&self, open: &OpenHandle) -> bool {
+        self.tables.lock().kept.contains(&open.handle) && open.is_finished.load(Ordering::Relaxed)
     }
 
     /// Those whose release has begun. One that a program still has may never be committed.

@@ -58,6 +58,7 @@ impl Inherited {
 impl OpenFile {
     /// Call this once `handle` has staged anything, and before its call returns.
     pub(super) fn record_unsaved(&self, handle: Handle) {
+        self.among_written.lock().take();
         if self.estate.is_kept() {
             let mut unsaved = self.unsaved.lock();
             let entry = unsaved.entry(handle).or_default();
@@ -130,6 +131,7 @@ impl OpenFiles {
                 turn: _,
                 round: _,
                 written_back: _,
+                among_written: _,
                 // Without them, a loss needs an operator.
                 audience: _,
                 scratch: _,
@@ -230,6 +232,7 @@ impl OpenFiles {
             }
         }
         let of_members = self.estate.take::<()>(Section::MembersWrites)?;
+        let mut reasons_to_stop = Vec::new();
         for Id(ino, handle) in unsaved.keys() {
             // Writes that a lapse had lost already have had their stop.
             let life = self.file(Ino(*ino)).map_or(mount.life(), |file| file.life());
@@ -237,7 +240,7 @@ impl OpenFiles {
                 && !scratch.contains_key(&Id::from(*ino))
                 && !(mount.check_lease().is_err() && mount.is_stopped_for(Ino(*ino)))
             {
-                mount.stop_for(Ino(*ino), !of_members.contains_key(&Id::from(*ino)));
+                reasons_to_stop.push((Ino(*ino), !of_members.contains_key(&Id::from(*ino))));
             }
             tracing::error!("inode {ino} has lost writes with the last daemon");
             self.losses.note(Ino(*ino));
@@ -251,6 +254,7 @@ impl OpenFiles {
                 file.lost_pages.lock().note_discard(Some(0..u64::MAX));
             }
         }
+        mount.stop_for_all(&reasons_to_stop);
         self.losses.record(&self.estate);
         unsaved.into_keys().for_each(|id| self.estate.remove(Section::Unsaved, id));
         of_members.into_keys().for_each(|id| self.estate.remove(Section::MembersWrites, id));

@@ -11,7 +11,6 @@ use tarn_format::Ino;
 use tarn_fs::{Cause, Io, Result};
 
 use crate::kernel_cache::KernelCache;
-use crate::open_files::OpenFile;
 
 /// Older ones are forgotten, since a copy follows its rename at once.
 const REFUSALS_MAX: usize = 256;
@@ -51,7 +50,7 @@ impl Movers {
         let refusals =
             Vec::from_iter(self.refusals.lock().iter().filter(|it| it.target == ino).copied());
         for Refusal { source, .. } in refusals {
-            if files.find(|file: &OpenFile| file.ino == source && !file.access.writes).is_none() {
+            if files.find_on(source, |file| !file.access.writes).is_none() {
                 continue;
             }
             if filesystem.handles.may_lack_writes(source) {

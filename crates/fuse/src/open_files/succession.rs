@@ -129,6 +129,7 @@ impl OpenFiles {
             failed_unheard: _,
             released: _,
             oversight: _,
+            by_inode: _,
         } = self;
         if has_declined_polls.load(Relaxed) {
             self.note_polls_declined();
@@ -173,7 +174,7 @@ impl OpenFiles {
             opened_by: record.opening.map(Thread),
             ..OpenFile::new(ino, access, holders, nodes.open(ino, access), self.open(ino, access))
         });
-        self.files.lock().insert(handle, file.clone());
+        self.enter(handle, &file);
         file.opened_by.inspect(|thread| self.note_opening(ino, *thread, handle));
         (file, record.lock_owners)
     }

@@ -49,7 +49,7 @@ pub(crate) async fn refuse_strangers_chown(
     if bits_lost(caller, &file) == 0 || caller.owns(&file) {
         return Ok(());
     }
-    let is_chown = cache.files.find(|it| it.ino == ino && it.access.writes).is_none()
+    let is_chown = cache.files.find_on(ino, |it| it.access.writes).is_none()
         || caller.thread.waiting_call().await.is_some_and(|it| it.changes_owner());
     if is_chown { Err(Errno(libc::EPERM)) } else { Ok(()) }
 }

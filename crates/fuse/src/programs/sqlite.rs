@@ -116,7 +116,10 @@ impl Sqlite {
         let is_sqlites = |ino: Ino| {
             let dentry = self.nodes.dentry_of(ino.into());
             let is_journal = dentry.is_some_and(|it| may_be_journal(&it.name));
-            self.files.find(|file| file.is_database() && (is_journal || file.ino == ino)).is_some()
+            match is_journal {
+                true => self.files.find(OpenFile::is_database).is_some(),
+                false => self.files.find_on(ino, OpenFile::is_database).is_some(),
+            }
         };
         let would_mislead = matches!(error, Io(_))
             && self.files.get(handle).is_ok_and(|file| is_sqlites(file.ino))
@@ -200,12 +203,12 @@ impl Sqlite {
             Err(_) => return Ok(None),
         };
         let (ino, may_write) = (found.ino, caller.may_access(&found.attributes, WRITE));
-        let database = self.files.writers().into_iter().find(|file| {
-            file.ino == ino
+        let database = self.files.find_on(ino, |file| {
+            file.access.writes
                 && file.has_read_header.load(Ordering::Relaxed)
                 && (may_write || file.holders.lock().include_caller(caller))
         });
-        let Some(database) = database else { return Ok(None) };
+        let Some((_, database)) = database else { return Ok(None) };
         self.cache.write_back(ino).await?;
         let mut unsaved = self.unsaved_journals(ino).await?;
         unsaved.extend(commits.is_unsaved(ino).then_some(database));
