@@ -33,7 +33,7 @@ Eight mounts with twelve threads each saved files of 3 MiB over links of 80 Mbit
 
 We had guessed that the size of the backlog was the whole trouble. But one part of 32 MiB took **66 s** beside its own mount's twelve uploads, and 8 s once they made way. A suspended mount waits for that. The third build's two changes were not run apart. It still refilled the lanes after every checkpoint, so that a mount could have to wait for two, and a change of steward.
 
-**Still there:** links that are full and drop packets lose heartbeats too, so a run has up to 13 stewards. With files of 900 KiB, one run of two still gave `EIO`, with 114 MiB in the lanes (`files-under-a-mebibyte-fail-their-closes-on-full-links`).
+**Still there:** links that are full and drop packets lose heartbeats too, so a run has up to 13 stewards. With files of 900 KiB, one run of two still gave `EIO`, with 114 MiB in the lanes (`files-under-a-mebibyte-fail-their-closes-on-full-links`). Such calls [now wait](bugs/slow-checkpoint-fails-a-suspended-mounts-save.md).
 
 **Not built:** letting a suspended mount resume before its bytes have moved, by listing its segments as stranded. That would end the wait, but forks, points and a fast log all treat a stranded segment as a rare mishap.
 

@@ -1,6 +1,6 @@
 //! When a wait is given up.
 //!
-//! No wait lasts longer than [`OPERATION_DEADLINE`]. But one call can wait several times, and for other
+//! No wait lasts longer than [`OPERATION_DEADLINE`], unless it [makes headway](super::headway). But one call can wait several times, and for other
 //! calls that are waiting. So a call that is as old as that deadline waits no more once an outage is plain:
 //! some wait has run out, or its own has lasted longer than any stall. Age alone would not do, since a call
 //! may spend any time on an upload or on a lock.
@@ -155,7 +155,8 @@ impl Shared {
             // fail at once.
             let has_hope = self.with_state(|state| gives_hope(state));
             waited = if has_hope { Duration::ZERO } else { waited + step };
-            if waited >= OPERATION_DEADLINE || self.is_overdue(waited) {
+            let is_out_of_time = waited >= OPERATION_DEADLINE || self.is_overdue(waited);
+            if is_out_of_time && !self.with_state(|state| state.is_making_headway()) {
                 self.note_giving_up();
                 return Err(Unavailable::Unreachable);
             }
@@ -188,6 +189,11 @@ fn step_at(age: Duration) -> Duration {
 }
 
 impl State {
+    fn is_making_headway(&self) -> bool {
+        (self.headway.as_ref().zip(self.writer.as_ref()))
+            .is_some_and(|(it, writer)| it.is_being_made(self.now, writer, self.has_read_lease()))
+    }
+
     fn is_out_of_reach(&self) -> bool {
         self.may_go_on() && !(self.has_read_lease() && self.has_room())
     }

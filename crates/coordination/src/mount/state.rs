@@ -16,6 +16,7 @@ use super::budget::Budget;
 use super::bursts::Bursts;
 use super::deputy::Kept;
 use super::doubt::Doubt;
+use super::headway::Headway;
 use super::holdings::Holdings;
 use super::in_use::Stake;
 use super::listeners::{Alert, Batches, FeedPosition, Interest, Tap};
@@ -141,6 +142,7 @@ pub(super) struct State {
     pub(super) has_found_stall: bool,
     pub(super) window: Window,
     pub(super) standstill: Option<Standstill>,
+    pub(super) headway: Option<Headway>,
     /// The last commits are being made, which comes before leaving.
     pub(super) is_unmounting: bool,
     /// It is leaving or has left, either for good or to sleep.
@@ -248,6 +250,7 @@ impl State {
             has_found_stall: false,
             window: Window::default(),
             standstill: None,
+            headway: None,
             is_unmounting: false,
             is_leaving: false,
             dormancy: Dormancy::Awake,
@@ -281,6 +284,7 @@ impl State {
     /// Takes in a `head` that has just been read.
     pub(super) fn note_head(&mut self, head: &Head) {
         self.hear_of(head.epoch);
+        self.writer.iter().for_each(|it| Headway::note(&mut self.headway, self.now, it, head));
         if let Some((_, longest)) = self.read_lease_max.filter(|(epoch, _)| *epoch == head.epoch)
             && self.read_leases_end.is_none_or(|(revision, _)| revision < head.revision)
         {
