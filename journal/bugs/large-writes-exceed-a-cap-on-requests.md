@@ -15,6 +15,9 @@
 
 So the cap holds, but the mount hangs for everybody, in waits that no signal ends. That is worse, and it was undone.
 
-**Still open.** A fix would have only writes wait without bound, in a queue for each user, and let a killed caller go. A waiting write has its file's lock in the kernel, so calls on that file would still wait for it.
+**Fix.** Only a write waits longer, by its share of a pack: a MiB waits a quarter as long as a save, so at most 5 s. A write through the kernel's pages does not, since other mounts may be waiting for those.
+The 32 threads then made 5.3 requests a second.
 
-**Test.** `large-writes-exceed-a-cap-on-requests`, which is expected to fail.
+**Cost.** A waiting write has its file's lock in the kernel, so a `chmod` of that very file took 8.3 s. One through another mount took 0.1 s. Enough threads still exceed the cap, as with saves.
+
+**Test.** `large-writes-exceed-a-cap-on-requests`, which is a long one.

@@ -18,6 +18,8 @@ const SPENT: Duration = Duration::from_secs(60);
 const OVERDRAWN: Duration = Duration::from_secs(65);
 /// It takes about this many other calls to cause a request.
 const CALLS_PER_REQUEST: u32 = 50;
+/// So many bytes of writes do.
+const BYTES_PER_REQUEST: f64 = (4 << 20) as f64;
 /// The rest is forgiven, so that a large compaction does not slow its volume for hours.
 const DEBT_MAX: Duration = Duration::from_secs(300);
 
@@ -28,6 +30,8 @@ pub enum Expense {
     Save,
     /// A call that may, such as a read, a write or a change of a name.
     Work,
+    /// A write of so many bytes, which holds none of the kernel's pages.
+    Write(u32),
 }
 
 #[derive(Clone, Copy)]
@@ -54,12 +58,18 @@ impl Debt {
     }
 
     /// How long a call should wait before it begins. Work may hold locks in the kernel that other mounts
-    /// are waiting for, so it waits no longer than a slow request to the store would make it.
+    /// are waiting for, so it waits no longer than a slow request to the store would make it. A large write, which may
+    /// have to wait for its uploads in any case, waits for its share of a save's time.
     pub(crate) fn pause(&self, now: Moment, expense: Expense) -> Duration {
         match expense {
             Expense::Save => self.at(now).saturating_sub(SPENT).min(OPERATION_DEADLINE / 2),
             Expense::Work => {
                 (self.at(now).saturating_sub(OVERDRAWN) / CALLS_PER_REQUEST).min(HICCUP)
+            }
+            Expense::Write(bytes) => {
+                let whole = self.at(now).saturating_sub(OVERDRAWN).min(OPERATION_DEADLINE / 2);
+                let share = (f64::from(bytes) / BYTES_PER_REQUEST).min(1.0);
+                whole.mul_f64(share).max(self.pause(now, Expense::Work))
             }
         }
     }

@@ -3,7 +3,7 @@
 use tarn_format::Ino;
 use tarn_fs::Expense;
 
-use super::heading::Heading;
+use super::heading::{Detail, Heading};
 use super::meter::Operation;
 use super::table::Effect;
 use crate::caller::Caller;
@@ -19,6 +19,7 @@ pub(super) fn pause_for_cap(
     let expense = match heading.operation {
         _ if caller.is_own() || !heading.effect.is_part_of_call() => return None,
         Close | Fsync => Expense::Save,
+        Write if let Detail::WritesDirectly(bytes) = heading.detail => Expense::Write(bytes),
         Open | List | Read | Write | Create | Remove | Rename | SetAttr => Expense::Work,
         Xattr if heading.effect.is_change() => Expense::Work,
         Lookup | Stat | Xattr | Lock | Release => return None,

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use fuse_abi::linux::{FATTR_FH, FATTR_SIZE};
+use fuse_abi::linux::{FATTR_FH, FATTR_SIZE, FUSE_WRITE_LOCKOWNER};
 use tarn_format::Ino;
 use tarn_fs::{CAPABILITIES, Handle};
 use tarn_linux::dentry::NodeId;
@@ -40,6 +40,8 @@ pub(super) enum Detail {
     LooksUp(u64),
     /// It reads into the kernel's pages from this offset on, and not into its caller's buffer.
     FillsPages(u64),
+    /// It writes so many bytes from its caller's buffer, past the kernel's pages.
+    WritesDirectly(u32),
     /// It asks for a file's capabilities, as the kernel does before it changes the file.
     SeeksCapabilities,
     /// It is the SETATTR of a `truncate`, or of an `open` with `O_TRUNC`.
@@ -54,6 +56,9 @@ impl Heading {
                 Detail::LooksUp(BuildHasherDefault::<DefaultHasher>::new().hash_one(name))
             }
             Op::FillPages(read) => Detail::FillsPages(read.offset),
+            Op::Write(write, _) if write.write_flags & FUSE_WRITE_LOCKOWNER != 0 => {
+                Detail::WritesDirectly(write.size)
+            }
             Op::GetXattr { name: CAPABILITIES, .. } => Detail::SeeksCapabilities,
             Op::SetAttr(set) if set.valid & (FATTR_SIZE | FATTR_FH) == FATTR_SIZE => {
                 Detail::TruncatesWithoutHandle

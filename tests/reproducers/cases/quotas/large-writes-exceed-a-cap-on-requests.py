@@ -1,9 +1,4 @@
-"""A tenant who writes large files from many threads makes several times the requests that the volume's cap allows.
-
-Kind: broken-promise
-Needs: a low cap, and a few dozen threads
-Cause: a `write` waits for at most 0.5 s, so each thread fills a pack every 2 s whatever the debt (`Debt::pause`).
-"""
+"""A tenant who writes large files from 32 threads keeps to the volume's cap on requests, and no call fails."""
 import os
 import threading
 import time
