@@ -51,6 +51,8 @@ impl Unconditionals {
     ) -> Unsent {
         let ((delivery, unsent), has_rival) = (Delivery::begin(thread), !self.replies.is_empty());
         self.replies.iter_mut().for_each(|reply| (reply.has_rival, reply.stamped) = (true, None));
+        // Every file that has been made keeps this room, and seldom needs more.
+        self.replies.reserve_exact(usize::from(!has_rival));
         self.replies.push(UnconditionalReply {
             delivery,
             lock,
