@@ -206,6 +206,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How are a volume's requests capped without failing a call?](request-cap.md) | Calls wait before they begin, for a debt that the steward adds up. |
 | [How are a hostile user's trees copied in and out?](export-and-import.md) | Through descriptors, and a file gets its name only once it is whole. |
 | [What stops one user from ruining a volume?](limits.md) | Limits at the call, work in pages, and reading back whatever is written. |
+| [What bounds a daemon's memory?](memory-budget.md) | Different files count against the limit on handles, and buffers make way for both. That lowered the limit. |
 | [Can one user take all of a limit?](shares.md) | No: each has a share, which shrinks as a reserve fills. |
 | [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Partly replaced:** with [a second copy](second-copy.md), no change is made again. |
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |

@@ -14,9 +14,6 @@
 | The write | 440 |
 | The adapter's handle | 310 |
 
-**Still open.** No fix was built. The profile rules out the one that was suggested, since committing early would save less than a tenth. The documented 524,288 files fit in 1 GiB only at about 1,500 bytes each.
-That needs a file's locks, channels and staged writes to be made on first use and dropped when it is idle, in both layers. Refusing beyond about 100,000 different files would be simple, but would lower a documented limit.
+**A refusal, and no cure.** Each different file now counts against [a budget](../memory-budget.md), and a user's open gives `ENFILE` at about 108,000 of them. The daemon of the case then has 699 MiB.
 
-**Test.** `many-written-open-files-exhaust-memory`, which is expected to fail.
-
-**A lower limit was built and taken out again** (a14f243a). At 100,000 open files for a user, a daemon took 730 MiB. But the last release promises 524,288, and the memory harms no data.
+**Test.** `many-written-open-files-exhaust-memory`, which is a long one.

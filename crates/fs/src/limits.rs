@@ -27,8 +27,13 @@ pub(crate) const LOCKS: Limit = Limit { each: 4096, all: 4 * 4096 };
 /// How many waiters for a file's locks get a place in its queue. The others race.
 pub(crate) const QUEUED_WAITERS_MAX: usize = 64;
 
-/// How many files and directories one mount may have open, at up to a kilobyte each.
+/// A daemon's budget of memory, counted in handles, which take up to a kilobyte each (`journal/memory-budget.md`).
 pub(crate) const HANDLES: Limit = Limit { each: 1 << 19, all: 5 << 17 };
+/// Each different file that is open counts as so many more, beyond the first few.
+pub(crate) const HANDLES_PER_FILE: u32 = 4;
+pub(crate) const UNCOUNTED_FILES_MAX: usize = 4096;
+/// Buffers make way: with this much of the budget taken they get half of their room, with twice as much a third, and so on.
+pub(crate) const HANDLES_PER_SQUEEZE: usize = 1 << 16;
 
 /// How many separate runs of inode numbers an heir is told of as having lost writes.
 pub(crate) const LOST_RANGES_MAX: usize = 4096;

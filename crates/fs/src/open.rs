@@ -22,7 +22,7 @@ pub(crate) use self::succession::Inherited;
 use self::written::{Place, Written};
 use crate::account::Account;
 use crate::error::require;
-use crate::limits::HANDLES;
+use crate::limits::{HANDLES, HANDLES_PER_FILE, HANDLES_PER_SQUEEZE, UNCOUNTED_FILES_MAX};
 use crate::losses::{HandleLosses, Losses};
 use crate::lost_pages::LostPages;
 use crate::openers::Openers;
@@ -150,6 +150,8 @@ struct Tables {
     handles: BTreeMap<Handle, Arc<OpenHandle>>,
     /// With the handles on each.
     files: BTreeMap<Ino, (Arc<OpenFile>, BTreeSet<Handle>)>,
+    /// What some of those count for besides.
+    charges: BTreeMap<Ino, Slot>,
     /// See `kept.rs`.
     kept: BTreeSet<Handle>,
     openers: Openers,
@@ -264,8 +266,8 @@ impl OpenHandle {
 
 impl Tables {
     fn is_idle(&self, slots: &Shares) -> bool {
-        let finished = self.handles.values().filter(|it| it.is_finished.load(Ordering::Relaxed));
-        slots.total() == finished.count()
+        slots.total() == self.handles.len() + self.charges.len() * HANDLES_PER_FILE as usize
+            && self.handles.values().all(|it| it.is_finished.load(Ordering::Relaxed))
     }
 
     /// Writers of different lives never share a file: the kernel would mix their mapped pages, and
@@ -291,6 +293,11 @@ impl OpenFiles {
         // In this order, a mount that is closed meanwhile either counts the slot or refuses it.
         let slot = self.slots.take(HANDLES).ok_or(Errno(libc::ENFILE))?;
         require(!self.tables.lock().is_closed, libc::ENOTCONN).map(|()| slot)
+    }
+
+    /// By how much buffers must divide their room, since handles have taken the rest.
+    pub(crate) fn squeeze(&self) -> usize {
+        1 + self.slots.total() / HANDLES_PER_SQUEEZE
     }
 
     /// Whether no program has or is opening a handle.
@@ -362,6 +369,11 @@ impl OpenFiles {
                 has_inherited_writes: AtomicBool::new(false),
             })
         };
+        if tables.files.len() - tables.charges.len() >= UNCOUNTED_FILES_MAX
+            && !tables.files.contains_key(&ino)
+        {
+            tables.charges.insert(ino, self.slots.charge(slot.payer, HANDLES_PER_FILE));
+        }
         let (file, handles) =
             tables.files.entry(ino).or_insert_with(|| (new_file(), BTreeSet::new()));
         handles.insert(handle);
@@ -409,6 +421,7 @@ impl OpenFiles {
         handles.remove(&handle);
         if handles.is_empty() {
             tables.files.remove(&open.file.ino);
+            tables.charges.remove(&open.file.ino);
             if open.file.is_removed.load(Ordering::Relaxed) {
                 self.forget_losses(open.file.ino);
             }

@@ -355,8 +355,10 @@ impl Reads {
         let _room = match (chunks.is_empty(), manner) {
             (true, _) => None,
             // It has its one chunk only for a moment, and thousands of small files may be wanted at once.
-            (_, Manner::Whole) => Some(self.room.take(length, 0).await),
-            _ => Some(self.room.take(length, chunks.len()).await),
+            (_, Manner::Whole) => {
+                Some(self.room.take(length, 0, self.context.open.squeeze()).await)
+            }
+            _ => Some(self.room.take(length, chunks.len(), self.context.open.squeeze()).await),
         };
         let copies = fills.len() > CHUNKS_HELD_MAX;
         // Scattered writes can cut one chunk into thousands of fills, which must not each decode it.

@@ -42,10 +42,11 @@ struct Counts {
     by_user: BTreeMap<Option<u32>, usize>,
 }
 
-/// One that is counted until this is dropped.
+/// Some that are counted until this is dropped.
 pub(crate) struct Slot {
     shares: Shares,
     pub(crate) payer: Option<u32>,
+    amount: u32,
 }
 
 impl Shares {
@@ -58,18 +59,23 @@ impl Shares {
         let payer = limit.payer(self.total());
         let mut counts = self.0.lock();
         let own = || counts.by_user.get(&payer).copied().unwrap_or(0);
-        limit.admits(counts.total, own).then(|| self.count(&mut counts, payer))
+        limit.admits(counts.total, own).then(|| self.count(&mut counts, payer, 1))
     }
 
     /// Counts one that an earlier daemon has given to `payer`.
     pub(crate) fn inherit(&self, payer: Option<u32>) -> Slot {
-        self.count(&mut self.0.lock(), payer)
+        self.charge(payer, 1)
     }
 
-    fn count(&self, counts: &mut Counts, payer: Option<u32>) -> Slot {
-        counts.total += 1;
-        *counts.by_user.entry(payer).or_default() += 1;
-        Slot { shares: self.clone(), payer }
+    /// Counts an `amount` that can no longer be refused.
+    pub(crate) fn charge(&self, payer: Option<u32>, amount: u32) -> Slot {
+        self.count(&mut self.0.lock(), payer, amount)
+    }
+
+    fn count(&self, counts: &mut Counts, payer: Option<u32>, amount: u32) -> Slot {
+        counts.total += amount as usize;
+        *counts.by_user.entry(payer).or_default() += amount as usize;
+        Slot { shares: self.clone(), payer, amount }
     }
 }
 
@@ -77,7 +83,7 @@ impl Drop for Slot {
     fn drop(&mut self) {
         let Counts { total, by_user } = &mut *self.shares.0.lock();
         let own = by_user.get_mut(&self.payer).expect("it has been counted");
-        (*total, *own) = (*total - 1, *own - 1);
+        (*total, *own) = (*total - self.amount as usize, *own - self.amount as usize);
         if *own == 0 {
             by_user.remove(&self.payer);
         }

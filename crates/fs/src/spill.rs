@@ -4,6 +4,7 @@
 //! until the commit, so a crash leaves the file as it was.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::fs::File;
 use std::pin::pin;
 use std::sync::atomic::Ordering;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tarn_coordination::{Began, ChunkSource, LaneRoom, Timing};
-use tarn_format::{Framing, Key, ObjectId, PackBuilder, Place};
+use tarn_format::{Framing, Ino, Key, ObjectId, PackBuilder, Place};
 use tarn_host::Moment;
 use tarn_store::{Created, Store, Urgency};
 use tokio::sync::{Notify, Semaphore, oneshot};
@@ -40,6 +41,8 @@ const TOTAL_MEMORY_HIGH: usize = 48 << 20;
 const SPILL_BYTES_MIN: usize = 64 << 10;
 /// With this much, a write also spills the largest files, however small and whoever has them open.
 const TOTAL_MEMORY_MAX: usize = 64 << 20;
+/// The files are sorted again once one in so many has been spilled.
+const SORTED_SHARE: usize = 16;
 /// Files spill sooner, too, once this much is waiting for its turn to be uploaded.
 const WAITING_BYTES_HIGH: usize = 128 << 20;
 /// With this much waiting, so do the writes to every file.
@@ -62,6 +65,7 @@ pub(crate) struct Spiller {
     /// When the first upload was sent that has failed since one last ended.
     failing_since: Arc<Mutex<Option<Moment>>>,
     parking: OnceLock<Arc<Parking>>,
+    largest: Mutex<VecDeque<Ino>>,
 }
 
 impl Spiller {
@@ -73,6 +77,7 @@ impl Spiller {
             usage: Arc::default(),
             failing_since: Arc::default(),
             parking: OnceLock::new(),
+            largest: Mutex::default(),
         }
     }
 
@@ -89,8 +94,7 @@ impl Spiller {
     pub(crate) fn bound_memory(&self, file: &OpenFile) -> Result<()> {
         let bytes = self.account(&mut file.staged.lock());
         let total = self.usage.bytes.load(Ordering::Relaxed);
-        let is_tight = total > TOTAL_MEMORY_HIGH
-            || self.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_HIGH;
+        let is_tight = total > TOTAL_MEMORY_HIGH || self.are_more_waiting_than(WAITING_BYTES_HIGH);
         if bytes >= if is_tight { SPILL_BYTES_MIN } else { FILE_MEMORY_MAX } {
             self.spill(file)?;
             self.give_up_unused(file);
@@ -103,17 +107,34 @@ impl Spiller {
     /// Spills the files that hold the most, which frees at least as much as `own` holds. The caller
     /// has the turn of that one. Any other whose turn is taken is passed over.
     fn spill_largest(&self, own: &OpenFile) -> Result<()> {
-        let mut files = self.context.open.files();
-        files.sort_by_cached_key(|file| Reverse(file.staged.lock().memory_bytes()));
-        let turns = files.iter().filter_map(|file| match file.ino == own.ino {
-            true => Some((file, None)),
-            false => Some((file, Some(file.turn.try_lock().ok()?))),
-        });
-        for (file, _turn) in turns.take(UPLOADS_AT_ONCE) {
-            self.spill(file)?;
-            self.give_up_unused(file);
+        let (mut freed, needed) = (0, own.staged.lock().memory_bytes());
+        for file in self.next_largest().iter().filter_map(|ino| self.context.open.file(*ino)) {
+            let turn = (file.ino != own.ino).then(|| file.turn.try_lock());
+            if turn.as_ref().is_none_or(|it| it.is_ok()) {
+                freed += file.staged.lock().memory_bytes();
+                self.spill(&file)?;
+                self.give_up_unused(&file);
+            }
+        }
+        if freed < needed {
+            self.spill(own)?;
+            self.give_up_unused(own);
         }
         Ok(())
+    }
+
+    /// A few of the files that held the most when they were last sorted. To sort them all for each few would take time that
+    /// grows with the square of their number.
+    fn next_largest(&self) -> Vec<Ino> {
+        let mut largest = self.largest.lock();
+        if largest.is_empty() {
+            let mut files = self.context.open.written();
+            files.sort_by_cached_key(|file| Reverse(file.staged.lock().memory_bytes()));
+            files.truncate(UPLOADS_AT_ONCE.max(files.len() / SORTED_SHARE));
+            largest.extend(files.iter().map(|file| file.ino));
+        }
+        let count = largest.len().min(UPLOADS_AT_ONCE);
+        largest.drain(..count).collect()
     }
 
     /// Starts uploading all that `file` has in memory. The caller has its turn.
@@ -252,7 +273,12 @@ impl Spiller {
     fn is_full(&self) -> bool {
         let is_crowded = self.usage.bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_CROWDED;
         let room = if is_crowded { CROWDED_WAITING_BYTES_MAX } else { WAITING_BYTES_MAX };
-        self.usage.waiting_bytes.load(Ordering::Relaxed) > room
+        self.are_more_waiting_than(room)
+    }
+
+    fn are_more_waiting_than(&self, room: usize) -> bool {
+        let bytes = self.usage.waiting_bytes.load(Ordering::Relaxed);
+        bytes > 0 && bytes * self.context.open.squeeze() > room
     }
 
     /// How many stretches all files together have staged.
@@ -276,7 +302,7 @@ impl Spiller {
             || self.usage.bytes.load(Ordering::Relaxed) > TOTAL_MEMORY_HIGH / 2;
         let is_stuck = self.uploads.available_permits() == 0 && file.staged.lock().is_out_of_touch;
         // Any number of writes may have been admitted before there was no more room.
-        let is_overfull = self.usage.waiting_bytes.load(Ordering::Relaxed) > WAITING_BYTES_MAX;
+        let is_overfull = self.are_more_waiting_than(WAITING_BYTES_MAX);
         let parking = self.parking.get().filter(|_| is_stuck || is_overfull);
         let (store, reader) = (self.store.clone(), self.context.mount.reader().clone());
         let (host, usage) = (self.context.host.clone(), self.usage.clone());

@@ -28,9 +28,11 @@ impl Default for Room {
 
 impl Room {
     /// Waits for room to read `length` bytes out of so many `chunks`. It is kept until the result is dropped.
-    pub(super) async fn take(&self, length: usize, chunks: usize) -> impl Send {
+    /// There is less of it by the factor `squeeze`.
+    pub(super) async fn take(&self, length: usize, chunks: usize, squeeze: usize) -> impl Send {
         let held = chunks.min(CHUNKS_HELD_MAX);
-        let bytes = (FETCH_BYTES + length + held * CHUNK_BYTES_MAX).min(USER_BYTES_MAX) as u32;
+        let bytes = FETCH_BYTES + length + held * CHUNK_BYTES_MAX;
+        let bytes = (bytes * squeeze).min(USER_BYTES_MAX) as u32;
         let user = CallContext::current().user.map(|it| it.id);
         let own = self.users.get(user).acquire_many_owned(bytes).await;
         (own, self.common.acquire_many(bytes).await)

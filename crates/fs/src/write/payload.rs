@@ -30,7 +30,8 @@ impl Writes {
     /// Keeps a request's `bytes` until they can be staged.
     pub fn receive(&self, bytes: &[u8]) -> Payload {
         let (length, copy) = (bytes.len(), || Content::Memory(Bytes::copy_from_slice(bytes)));
-        let take_room = || self.payloads_room.clone().try_acquire_many_owned(length as u32);
+        let needed = || (length * self.context.open.squeeze()) as u32;
+        let take_room = || self.payloads_room.clone().try_acquire_many_owned(needed());
         let (content, _room) = match (length > SMALL_BYTES).then(take_room).transpose() {
             Ok(room) => (copy(), room),
             Err(_) => (self.spiller.park(bytes).map_or_else(copy, Content::Parked), None),
