@@ -45,6 +45,9 @@ pub fn run(
 ) -> Result<ExitStatus, Failure> {
     members::check_numbering()?;
     let (mut terminal, slave) = Terminal::open()?.unzip();
+    if let Some((terminal, slave)) = terminal.as_ref().zip(slave.as_ref()) {
+        terminal.replace_its_path(&mut plan.command, slave);
+    }
     let inherited = Inherited::survey(&plan, terminal.as_ref())?;
     // The keeper has several descriptors for each that is inherited, and two for each of the members' connections.
     let files = getrlimit(Resource::Nofile);

@@ -6,18 +6,21 @@
 
 mod succession;
 
-use std::io;
+use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::process::Command;
+use std::{env, io};
 
 use nix::sys::signal::Signal;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
+use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, lstat};
 use rustix::io::Errno;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::stdio::{stderr, stdin, stdout};
 use rustix::termios::{
     LocalModes, OptionalActions, SpecialCodeIndex, Termios, isatty, tcgetattr, tcgetwinsize,
-    tcsetattr, tcsetwinsize,
+    tcsetattr, tcsetwinsize, ttyname,
 };
 
 use self::succession::Place;
@@ -76,6 +79,26 @@ impl Terminal {
 
     pub(crate) fn is_behind(&self, descriptor: impl AsFd) -> bool {
         device(descriptor).is_some_and(|it| Some(it) == device(&self.outer))
+    }
+
+    /// Has each variable that names the caller's terminal, as `GPG_TTY` does, name the command's `own`. What is written
+    /// to the caller's by its path is not held.
+    pub(crate) fn replace_its_path(&self, command: &mut Command, own: &OwnedFd) {
+        let (Some(outer), Ok(own)) = (device(&self.outer), ttyname(own, Vec::new())) else {
+            return;
+        };
+        let is_outer = |path: &OsStr| {
+            let is_device = |it: Stat| {
+                FileType::from_raw_mode(it.st_mode) == FileType::CharacterDevice
+                    && it.st_rdev == u64::from(outer)
+            };
+            path.as_bytes().starts_with(b"/dev/") && lstat(path).is_ok_and(is_device)
+        };
+        for (name, _) in env::vars_os().filter(|(_, value)| is_outer(value)) {
+            if command.get_envs().all(|(changed, _)| changed != name) {
+                command.env(name, OsStr::from_bytes(own.as_bytes()));
+            }
+        }
     }
 
     /// For the keeper, which carries the output.
