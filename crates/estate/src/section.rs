@@ -93,6 +93,8 @@ pub enum Section {
     MembersWrites = 91,
     /// An open file whose losses stop nothing, by its inode.
     Scratch = 92,
+    /// An append that a sandbox has announced, by the inode and its process.
+    SandboxAppend = 104,
 }
 
 /// Which entry of a [`Section`] is meant.

@@ -13,7 +13,7 @@ use crate::boxed::boxed;
 use crate::commit::{Collected, Commits};
 use crate::context::Context;
 use crate::handles::Handles;
-use crate::marks::Purpose;
+use crate::marks::{self, Purpose};
 use crate::open::OpenFile;
 use crate::staged::Author;
 use crate::write::Writes;
@@ -129,8 +129,13 @@ impl Inodes {
             if old.kind == Kind::File && changes.grants(&old) {
                 self.commits.collect_in(transaction, (ino, Purpose::Grant), collected)?;
             } else if old.kind == Kind::File && changes.sets_time() {
-                // A later commit of earlier writes would replace the time.
-                self.commits.recall_in(transaction, ino, collected)?;
+                // A later commit of earlier writes would replace the time. A rewrite's keeps it, if it can see the change.
+                let is_kept = changed.0.modified != old.modified
+                    && transaction.may_have_other_writers(ino)
+                    && marks::is_rewritten_elsewhere(transaction, ino)?;
+                if !is_kept {
+                    self.commits.recall_in(transaction, ino, collected)?;
+                }
             }
             Ok(changed)
         };

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use tarn_coordination::{Began, Life, Mount, Party, Right, Timing, Transaction};
@@ -93,6 +94,24 @@ impl Context {
             let now = self.host.now();
             require(now - *began.get_or_insert(now) < Timing::OPERATION_DEADLINE, Cause::Overdue)?;
             sleep(KEPT_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Whether there has been an outage through which other mounts may have kept writes, that they may still have.
+    pub(crate) fn may_others_keep_writes(&self) -> bool {
+        self.mount.long_outages() > self.open.outages_made_good.load(Relaxed)
+    }
+
+    /// [`Self::await_kept_writes`], for the other mounts.
+    pub(crate) async fn await_others_kept_writes(&self, directories: &[Ino]) -> Result<()> {
+        let outages = self.mount.long_outages();
+        if self.mount.have_all_saved_within(Timing::READ_LEASE, Ino::ROOT).await.is_ok() {
+            self.open.outages_made_good.fetch_max(outages, Relaxed);
+            return Ok(());
+        }
+        for directory in directories {
+            self.mount.have_all_saved_within(Timing::LEASE, *directory).await?;
         }
         Ok(())
     }

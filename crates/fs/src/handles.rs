@@ -370,6 +370,9 @@ impl Handles {
         // The kernel keeps a file's writers out meanwhile, so it must not wait for other files.
         if open.is_directory {
             self.context.await_kept_writes(&[open.file.ino]).await?;
+            if self.context.may_others_keep_writes() {
+                Box::pin(self.context.await_others_kept_writes(&[open.file.ino])).await?;
+            }
         }
         if may_defer && self.context.mount.defer_if_member() {
             self.context.mount.announce_early(open.file.ino);

@@ -65,6 +65,10 @@ impl Handovers {
 
     /// Returns whether nothing is left that could yet be saved, and the file's marks show what is lost.
     async fn save(&self, ino: Ino) -> bool {
+        // The question may be about a directory.
+        if self.context.open.has_kept() && self.context.await_kept_writes(&[ino]).await.is_err() {
+            return false;
+        }
         let is_saved = self.commit_rest(ino).await;
         self.context.update_marks(ino).await.is_ok() && is_saved
     }

@@ -4,7 +4,9 @@
 //! other commit to those pages. And its kernel may need longer than a read lease to drop the dirty ones.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -16,6 +18,10 @@ use tokio::time::timeout;
 use crate::context::Context;
 use crate::error::require;
 use crate::{Cause, Result, marks};
+
+/// How long a mapper is waited for by a call that keeps its own mount's stores from being written back. That mapper may be in
+/// just such a call, and be waiting for this one.
+const CROSSWISE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The files whose bytes this mount has changed, each with the mappers that may still show the old ones.
 #[derive(Default)]
@@ -31,6 +37,11 @@ struct Stale {
 /// The other mounts that may have `ino` mapped for writing.
 pub(crate) fn all(transaction: &mut Transaction<'_>, ino: Ino) -> Result<Vec<WriterId>> {
     others_with(transaction, ino, Reason::Mapped)
+}
+
+/// Those of them that are not suspended.
+pub(crate) fn at_work(transaction: &mut Transaction<'_>, ino: Ino) -> Result<Vec<WriterId>> {
+    Ok(all(transaction, ino)?.into_iter().filter(|it| transaction.is_live(*it)).collect())
 }
 
 /// Those that may have staged pages without the token, for a mount that has it.
@@ -57,10 +68,42 @@ fn others_with(
 ///
 /// Gives those that have not. One that could not commit tells its own programs.
 pub(crate) async fn outwait(mount: &Mount, ino: Ino, mappers: &[WriterId]) -> Vec<WriterId> {
+    // Each dirty page takes a request to drop.
+    outwait_within(Timing::LEASE, mount, ino, mappers).await
+}
+
+/// Has the mappers that are at work commit their stores, so that a change which follows comes after them.
+pub(crate) async fn collect(context: &Context, ino: Ino, holds_pages: bool) {
+    let at_work = context.inspect(|transaction| at_work(transaction, ino));
+    if !context.mount.read_lease_left().is_zero()
+        && let Ok(Ok(mappers)) = timeout(Timing::READ_LEASE, at_work).await
+    {
+        let patience = if holds_pages { CROSSWISE_PATIENCE } else { Timing::LEASE };
+        outwait_within(patience, &context.mount, ino, &mappers).await;
+    }
+}
+
+/// [`outwait`], for a call that has the file's turn. It gives up soon after its own mount `is_mapper` too.
+pub(crate) async fn outwait_until(
+    is_mapper: impl Fn() -> bool,
+    mount: &Mount,
+    ino: Ino,
+    mappers: &[WriterId],
+) {
+    let mut wait = pin!(outwait(mount, ino, mappers));
+    while timeout(CROSSWISE_PATIENCE, &mut wait).await.is_err() && !is_mapper() {}
+}
+
+/// [`outwait`], with this much `patience` for those that are at work.
+async fn outwait_within(
+    patience: Duration,
+    mount: &Mount,
+    ino: Ino,
+    mappers: &[WriterId],
+) -> Vec<WriterId> {
     let ask = async |writer: &WriterId| {
         let holder = [Holder { writer: *writer, is_needed: true }];
-        // Each dirty page takes a request to drop.
-        mount.have_saved_within(Timing::LEASE, ino, &holder).await.is_err().then_some(*writer)
+        mount.have_saved_within(patience, ino, &holder).await.is_err().then_some(*writer)
     };
     join_all(mappers.iter().map(ask)).await.into_iter().flatten().collect()
 }

@@ -33,13 +33,25 @@ impl Context {
         if self.open.marks.covers(ino, reason, self.mount.stint()) {
             return Ok(());
         }
+        self.add_marks(ino, life, &[reason]).await
+    }
+
+    /// The same before the file is emptied of committed bytes.
+    pub(crate) async fn mark_rewrite(&self, ino: Ino, life: Life) -> Result<()> {
+        if self.open.marks.covers(ino, Reason::Overwritten, self.mount.stint()) {
+            return Ok(());
+        }
+        self.add_marks(ino, life, &marks::REWRITE).await
+    }
+
+    async fn add_marks(&self, ino: Ino, life: Life, reasons: &[Reason]) -> Result<()> {
         Box::pin(self.edit_marks(ino, |transaction, draft| {
             require(!transaction.has_lapsed_since(life), Cause::Lapsed)?;
-            self.open.marks.note_marking(ino, life, reason);
+            reasons.iter().for_each(|reason| self.open.marks.note_marking(ino, life, *reason));
             if let Some(version) = self.open.file(ino).map(|file| file.seen.lock().version) {
                 self.open.marks.note_version(ino, version);
             }
-            draft.add(transaction, reason, false);
+            reasons.iter().for_each(|reason| draft.add(transaction, *reason, false));
             Ok(())
         }))
         .await

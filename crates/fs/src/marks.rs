@@ -8,6 +8,9 @@ use tarn_format::{Ino, Key, Part, Reason, UnsavedMark};
 
 use crate::Result;
 
+/// The marks of a writer that has emptied the file. It begins from nothing, as in a new one, and replaces what was there.
+pub(crate) const REWRITE: [Reason; 2] = [Reason::New, Reason::Overwritten];
+
 /// What a call is about to do with a file, which decides whose unsaved changes it cannot do without.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -77,4 +80,12 @@ pub(crate) fn holders(
         is_needed: marks.iter().any(|it| purpose.needs(it.reason)),
     });
     Ok(holders.filter(|it| it.is_needed || transaction.is_live(it.writer)).collect())
+}
+
+/// Whether all that is unsaved in `ino` is a rewrite by another mount that is at work.
+pub(crate) fn is_rewritten_elsewhere(transaction: &mut Transaction<'_>, ino: Ino) -> Result<bool> {
+    let marks = load(transaction, ino)?;
+    let Some(writer) = marks.first().map(|it| it.writer) else { return Ok(false) };
+    let rewrite = REWRITE.map(|reason| UnsavedMark { writer, reason, is_lost: false });
+    Ok(marks == rewrite && writer != transaction.writer() && transaction.is_live(writer))
 }

@@ -46,7 +46,7 @@ pub(crate) struct Untold {
     #[n(0)] count: u64,
     /// Of the changes for which the key has this mount's marks, unless another mount has since written the file afresh.
     #[n(1)] is_marked: bool,
-    /// Of appends, which have no mark.
+    /// Of appends that had no mark.
     #[n(2)] has_appends: bool,
     #[n(3)] has_stores: bool,
     /// The versions that lack commits which a lapse has taken. Any other has them, or has been committed since.

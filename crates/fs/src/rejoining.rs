@@ -53,6 +53,16 @@ impl Rejoining {
         self.context.mount.is_stopped()
     }
 
+    /// Whether it has stopped, and still takes stores to the mappings from before.
+    pub fn takes_old_stores(&self) -> bool {
+        self.is_stopped() && self.context.mount.has_misled().is_none()
+    }
+
+    /// Refuses those until it rejoins. Call it before a program is let take lost writes to be saved, which it could record there.
+    pub fn refuse_old_stores(&self) {
+        self.context.mount.note_misled();
+    }
+
     /// Whether nobody may read `ino` until then, since it has lost writes, or a lapse has taken their commit.
     pub fn is_hiding(&self, ino: Ino) -> bool {
         self.context.mount.is_hiding(ino)

@@ -123,6 +123,9 @@ impl InodeAttributes {
         }
         let mut stat = stat?;
         self.cache.mirror.keep_stamp(thread, node, &stat);
+        if self.files.is_open_in_sandbox(ino) {
+            Box::pin(self.files.note_size_shown(ino, thread, stat.attributes.size)).await;
+        }
         if self.nodes.may_be_dirty(stat.ino) {
             // A mapping may have filled any hole, and `tar` skips a file that has no blocks.
             stat.attributes.allocated = stat.attributes.allocated.max(stat.attributes.size);
@@ -210,6 +213,9 @@ impl InodeAttributes {
                 }
                 _ => self.cache.write_back_unless_emptied(ino).await?,
             }
+        }
+        if is_truncation && !is_own {
+            self.filesystem.writes.collect_stores(ino, true).await;
         }
         if changes.size == Some(0) {
             self.files.note_writer(ino, Some(thread), true);

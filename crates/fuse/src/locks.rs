@@ -75,8 +75,8 @@ impl Locks {
     ) -> Result<()> {
         let file = self.files.get(handle)?;
         let proof = Proof::Thread(thread);
-        // The descriptor may have been sent to the rewriter.
-        file.looks_on_at.lock().take_if(|rewrite| !rewrite.is_foreign_to(thread));
+        let had_lock = self.filesystem.locks.holds_lock(file.ino, request.owner);
+        self.files.note_lock_user(&self.filesystem, &file, thread, !had_lock);
         if let Locking::Unlock = locking {
             self.unlock_without_deadline(&file, request, thread).await?;
             self.cache.show_commits(file.ino, thread).await;
@@ -184,8 +184,12 @@ impl Locks {
         owner: u64,
         thread: Thread,
     ) -> Result<()> {
-        if self.filesystem.locks.holds_lock(file.ino, owner) {
+        let has_lock = self.filesystem.locks.holds_lock(file.ino, owner);
+        if has_lock {
             file.left_open.lock().extend(self.guarded_by(owner, thread));
+        }
+        if has_lock || !file.lock_owners.lock().is_empty() {
+            self.files.note_lock_user(&self.filesystem, file, thread, false);
         }
         let was_owner = file.lock_owners.lock().remove(&(owner, false)).is_some();
         let proof = Proof::Thread(thread);
@@ -337,7 +341,10 @@ impl Locks {
         let may_downgrade =
             !request.exclusive && self.filesystem.locks.holds_lock(file.ino, request.owner);
         let looks_on = || self.only_looks_on(file, request, proof);
-        if may_downgrade && looks_on() && self.write_back(file, request).await.is_ok() && looks_on()
+        if may_downgrade
+            && looks_on().await
+            && self.write_back(file, request).await.is_ok()
+            && looks_on().await
         {
             self.filesystem.locks.try_lock_with(file.ino, request, StagedWrites::Leave).await
         } else if may_downgrade {
@@ -481,7 +488,7 @@ impl Locks {
         if handed_over.is_err() && self.filesystem.is_in_outage() {
             return None;
         }
-        if written_back.is_ok() && self.only_looks_on(file, request, proof) {
+        if written_back.is_ok() && self.only_looks_on(file, request, proof).await {
             let unlock = self.filesystem.locks.unlock_with(file.ino, request, StagedWrites::Leave);
             return Some(handed_over.and(Box::pin(unlock).await?));
         }
@@ -491,16 +498,26 @@ impl Locks {
 
     /// Whether all that is staged is a rewrite that the lock in `request` cannot guard (see `onlookers.rs`).
     /// Stores count once [`Self::write_back`] has brought them.
-    fn only_looks_on(&self, file: &OpenFile, request: LockRequest, proof: Proof) -> bool {
-        let Some(earlier) = file.looks_on_at.lock().clone() else { return false };
+    async fn only_looks_on(&self, file: &OpenFile, request: LockRequest, proof: Proof) -> bool {
         let (nodes, ino) = (&self.cache.nodes, file.ino);
-        let is_exclusive = self.filesystem.locks.ends_exclusive_lock(ino, request);
-        let rewrite = self.files.sole_rewrite(&self.filesystem, ino);
+        let is_reader = !file.access.writes && self.filesystem.locks.holds_lock(ino, request.owner);
+        let find = || is_reader.then(|| self.files.sole_rewrite(&self.filesystem, ino))?;
+        let Some(rewrite) = find() else { return false };
+        let onlooker = file.onlooker.lock().as_deref().copied().unwrap_or_default();
         let may_have_stores = nodes.has_been_stored_to(ino)
             || nodes.may_be_dirty(ino) && self.sqlite.needs_no_write_back(file, request);
-        rewrite.is_some_and(|it| it.is_unguarded_since(&earlier, is_exclusive))
-            && !may_have_stores
-            && !matches!(proof, Proof::Thread(thread) if !earlier.is_foreign_to(thread))
+        let is_rewriters = onlooker.is_rewriters
+            || matches!(proof, Proof::Thread(thread) if !rewrite.is_foreign_to(thread));
+        if may_have_stores || is_rewriters {
+            return false;
+        }
+        let is_exclusive = self.filesystem.locks.ends_exclusive_lock(ino, request);
+        let is_unguarded = |earlier| rewrite.is_unguarded_since(&earlier, is_exclusive);
+        onlooker.opened_beside.is_some_and(is_unguarded)
+            || (!is_exclusive || onlooker.locked_beside.is_some_and(is_unguarded))
+                && Box::pin(rewrite.has_no_reader(self.cache.looks(), ino)).await
+                // It may have closed its own just before that look.
+                && !file.onlooker.lock().as_ref().is_some_and(|it| it.is_rewriters)
     }
 
     /// Commits the other files that a lock on `file` may have guarded. It fails only in an outage, since their own

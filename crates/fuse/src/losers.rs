@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, poll_immediate};
+use futures::{StreamExt, stream};
 use tarn_estate::Unreadable;
 use tarn_format::Ino;
 use tarn_fs::{Cause, Errno, Filesystem, Handle, Io, Result, Stat};
@@ -22,6 +23,9 @@ use crate::caller::Caller;
 use crate::kernel_cache::KernelCache;
 use crate::lost_writes::LostWrites;
 use crate::open_files::OpenFile;
+
+/// How many files are written back at once.
+const WRITE_BACKS_MAX: usize = 16;
 
 pub(crate) struct Losers {
     cache: Arc<KernelCache>,
@@ -164,6 +168,19 @@ impl Losers {
         if is_writer && (has_lost || is_refused) {
             self.end_runs_unless_told(file.ino, handle);
         }
+        if has_lost && filesystem.rejoining.takes_old_stores() {
+            self.end_stores().await;
+        }
+    }
+
+    /// Saves the stores that have been made so far, and has a stopped mount refuse all later ones. No request comes
+    /// before a store, so nothing else keeps a program from recording there that its lost writes are done.
+    async fn end_stores(&self) {
+        let files = self.cache.files.inodes().into_iter();
+        let dirty = files.filter(|ino| self.cache.nodes.may_be_dirty(*ino));
+        let write_back = async |ino| _ = self.cache.write_back(ino).await;
+        stream::iter(dirty).for_each_concurrent(WRITE_BACKS_MAX, write_back).await;
+        self.cache.filesystem.rejoining.refuse_old_stores();
     }
 
     /// Notes that an fsync through `handle` has failed.

@@ -6,6 +6,7 @@ mod inodes;
 pub(crate) mod lock_owners;
 mod onlookers;
 mod openings;
+mod sandbox_appends;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +27,7 @@ pub(crate) use self::closing::{Closing, has_no_descriptor};
 pub(crate) use self::holders::{Holders, Whose};
 use self::inodes::OpenInode;
 use self::lock_owners::{Owner, OwnerName};
-use self::onlookers::SoleRewrite;
+pub(crate) use self::onlookers::Onlooker;
 pub(crate) use self::succession::FileRecord;
 use crate::bypass::Bypass;
 use crate::twins::TwinRoom;
@@ -56,8 +57,7 @@ pub(crate) struct OpenFile {
     pub(crate) closing: Mutex<Closing>,
     /// The thread that an OPEN has given it to, if it can write.
     pub(crate) opened_by: Option<Thread>,
-    /// Another process's rewrite that was under way when it was opened, if it cannot write.
-    pub(crate) looks_on_at: Mutex<Option<Box<SoleRewrite>>>,
+    pub(crate) onlooker: Mutex<Option<Box<Onlooker>>>,
     /// Whether io_uring has asked if it can write through this handle.
     pub(crate) is_polled_by_ring: AtomicBool,
     /// What the mirror needs to tell the handle's release from that of a later node's.
@@ -102,7 +102,7 @@ impl OpenFile {
             is_synchronous: false,
             closing: Closing::Expected.into(),
             opened_by: None,
-            looks_on_at: Mutex::default(),
+            onlooker: Mutex::default(),
             is_polled_by_ring: false.into(),
             open_since,
             opened_after: 0,
@@ -150,6 +150,8 @@ pub(crate) struct OpenFiles {
     is_stopping: AtomicBool,
     /// Whether the kernel has been told to send no more POLLs.
     has_declined_polls: AtomicBool,
+    /// It spares each GETATTR a look for sandboxes.
+    has_had_sandbox: AtomicBool,
     /// Told of each release of a handle.
     released: Notify,
     oversight: Arc<Oversight>,
@@ -167,6 +169,7 @@ impl OpenFiles {
             inodes: sharded(),
             is_stopping,
             has_declined_polls,
+            has_had_sandbox: false.into(),
             released,
             oversight,
             twin_room,
@@ -178,6 +181,9 @@ impl OpenFiles {
         let file = Arc::new(file);
         self.enter(handle, &file);
         file.opened_by.inspect(|thread| self.note_opening(file.ino, *thread, handle));
+        if file.is_in_sandbox() {
+            self.note_sandbox(file.ino);
+        }
         self.record(handle, &file);
         if self.is_stopping.load(Ordering::Relaxed) { Err(Errno(libc::ENOTCONN)) } else { Ok(()) }
     }

@@ -12,13 +12,16 @@ use rangemap::RangeSet;
 use rustix::param::page_size;
 use tarn_estate::{Entry, Estate, Section};
 use tarn_format::Ino;
-use tarn_linux::threads::{Sign, Thread};
+use tarn_linux::threads::{Kin, Sign, Thread};
 use tokio::sync::watch;
 
 /// Those of one file.
 pub(crate) struct Pins {
-    /// The processes that have asked for its pages, by their first threads.
+    /// The processes that have asked for its pages, or inherited the memory of one that has, by their first threads.
     pub(crate) mappers: HashSet<Thread>,
+    /// Those of them whose kin are sought.
+    askers: HashSet<Thread>,
+    pub(crate) kin: Kin,
     /// None of them had any means to pin a page a moment ago, and they are not looked at again before this.
     pub(crate) trusted_until: Option<Instant>,
     suspects: RangeSet<u64>,
@@ -41,7 +44,14 @@ struct Doubt {
 impl Pins {
     pub(crate) fn new(ino: Ino, estate: Estate) -> Self {
         let (mappers, trusted_until, suspects, doubts, entry) = Default::default();
-        Self { mappers, trusted_until, suspects, doubts, ino, estate, entry }
+        let (askers, kin) = Default::default();
+        Self { mappers, askers, kin, trusted_until, suspects, doubts, ino, estate, entry }
+    }
+
+    /// Notes a process that is asking for pages, and returns whether it is the first time.
+    pub(crate) fn note_asker(&mut self, leader: Thread) -> bool {
+        self.note_mapper(leader);
+        self.askers.insert(leader)
     }
 
     pub(crate) fn note_mapper(&mut self, leader: Thread) {
@@ -49,6 +59,7 @@ impl Pins {
             self.trusted_until = None;
             if self.mappers.len().is_power_of_two() {
                 self.mappers.retain(|it| !it.is_gone());
+                self.askers.retain(|it| self.mappers.contains(it));
             }
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The lookout finds a watch up to seconds late, which is too late for this. So a run begins with a survey of the processes
 //! that have used the mount, and while it lasts each new watch is noted before it is added. Working directories are
-//! found in the same way, since `getcwd` tells of a move as a watch would.
+//! found in the same way, since `getcwd` tells of a move as a watch would. A mark of fanotify counts as a watch.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use tarn_linux::threads::Thread;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
-use crate::lookout::search::{device_field, rest_after, timed, watches_of};
+use crate::lookout::search::{device_field, device_number, rest_after, timed, watches_of};
 
 /// How long a thread may take to add its watch, once we have answered it.
 const SUSPICION: Duration = Duration::from_secs(3);
@@ -27,6 +27,15 @@ const SURVEY_PATIENCE: Duration = Duration::from_millis(200);
 const PLACES_BEFORE_SURVEY: usize = 64;
 /// The events of calls that change nothing.
 const READING: u32 = libc::IN_ACCESS | libc::IN_OPEN | libc::IN_CLOSE_NOWRITE;
+/// Those of fanotify's that inotify has no number for.
+const ONLY_FANOTIFYS_READING: u64 = libc::FAN_OPEN_EXEC
+    | libc::FAN_OPEN_PERM
+    | libc::FAN_ACCESS_PERM
+    | libc::FAN_OPEN_EXEC_PERM
+    | FAN_PRE_ACCESS;
+const FAN_PRE_ACCESS: u64 = 0x10_0000;
+/// What a mark on a whole mount or filesystem is listed under. No inode has this number.
+const EVERYTHING: Ino = Ino(0);
 
 /// What outsiders may be watching.
 #[derive(Default)]
@@ -59,7 +68,8 @@ impl Eavesdroppers {
     /// Whether a watch on `ino` may report a call, which `only_reads` or not.
     pub fn may_hear(&self, ino: Ino, only_reads: bool) -> bool {
         let Known { found, suspected, beginning, .. } = &*self.known.read();
-        let mut masks = found.get(&ino).into_iter().chain(suspected.get(&ino).map(|it| &it.0));
+        let on = |ino| found.get(&ino).into_iter().chain(suspected.get(&ino).map(|it| &it.0));
+        let mut masks = on(ino).chain(on(EVERYTHING));
         !beginning.is_empty() || masks.any(|mask| !only_reads || mask & READING != 0)
     }
 
@@ -77,12 +87,19 @@ impl Eavesdroppers {
     }
 
     /// Call this while there is a run, before an outsider's `thread` is told the attributes of `ino`.
-    pub async fn note_stat(&self, thread: Thread, ino: Ino) {
+    pub async fn note_stat(&self, thread: Thread, mut ino: Ino) {
         let soon = Some(Instant::now() + SUSPICION);
         let (mask, until) =
             match thread.waiting_call().await.filter(|it| !it.is_made || !it.may_be_narrow) {
                 Some(call) if call.number == libc::SYS_inotify_add_watch => {
                     (call.arguments[2] as u32, soon)
+                }
+                Some(call) if call.number == libc::SYS_fanotify_mark => {
+                    let whole = libc::FAN_MARK_MOUNT | libc::FAN_MARK_FILESYSTEM;
+                    if call.arguments[1] as u32 & whole != 0 {
+                        ino = EVERYTHING;
+                    }
+                    (as_inotifys(call.arguments[2] as u32), soon)
                 }
                 Some(call) if matches!(call.number, libc::SYS_chdir | libc::SYS_fchdir) => {
                     self.change(|known| known.places.extend(soon.map(|soon| (ino, soon))));
@@ -146,6 +163,10 @@ fn survey(processes: Vec<Thread>, device: &str) -> (HashMap<Ino, u32>, Vec<Ino>)
     for ((ino, _), mask) in processes.iter().flat_map(|it| watches_of(*it, &field)) {
         *found.entry(ino).or_default() |= mask;
     }
+    let others = processes.iter().filter(|it| it.0 != std::process::id());
+    for (ino, mask) in others.flat_map(|it| it.fanotify_marks((device, device_number(device)))) {
+        *found.entry(ino.map_or(EVERYTHING, Ino)).or_default() |= as_inotifys(mask);
+    }
     let place_of = |Thread(id)| {
         let link = format!("/proc/{id}/cwd");
         let stat = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
@@ -153,4 +174,9 @@ fn survey(processes: Vec<Thread>, device: &str) -> (HashMap<Ino, u32>, Vec<Ino>)
         is_ours.then_some(Ino(stat.stx_ino))
     };
     (found, processes.into_iter().filter_map(place_of).collect())
+}
+
+/// The events of inotify that stand for this `mask` of fanotify's. The two number those that they share alike.
+fn as_inotifys(mask: u32) -> u32 {
+    if u64::from(mask) & ONLY_FANOTIFYS_READING == 0 { mask } else { mask | READING }
 }

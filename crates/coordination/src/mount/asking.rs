@@ -75,6 +75,27 @@ impl Mount {
         }
     }
 
+    /// How many outages this mount has seen that were long enough to fail a close, on any mount.
+    pub fn long_outages(&self) -> u64 {
+        self.shared.liveness.lock().long_outages()
+    }
+
+    /// [`Self::have_saved_within`], of every other mount.
+    pub async fn have_all_saved_within(
+        &self,
+        patience: Duration,
+        ino: Ino,
+    ) -> Result<(), Unavailable> {
+        let own = self.transact(|it| Ok::<_, Unavailable>(it.writer())).await?;
+        let members = self.shared.with_state(|state| {
+            let at_work = state.roster.members.iter().map(|(writer, _)| writer);
+            Vec::from_iter(at_work.chain(&state.roster.suspended).copied())
+        });
+        let others = members.into_iter().filter(|writer| *writer != own);
+        let holders = Vec::from_iter(others.map(|writer| Holder { writer, is_needed: true }));
+        self.have_saved_within(patience, ino, &holders).await
+    }
+
     /// With no `ino`, it asks for all their batches. Returns whether each has understood.
     async fn ask_all(
         &self,

@@ -28,6 +28,8 @@ pub(super) struct Liveness {
     /// When the last swap of the head that this mount has been told of was sent, at the latest.
     /// `None` until it has been served.
     renewed_at: Option<Moment>,
+    /// How often that has leapt by so much that an outage may have failed a call on any mount.
+    long_outages: u64,
     answered_at: Moment,
     revision: Option<(u64, Moment)>,
     /// When the last read lease ends, on whichever link it came. The others wait for that long.
@@ -91,6 +93,7 @@ impl Liveness {
             is_heir: false,
             contact: None,
             renewed_at: None,
+            long_outages: 0,
             answered_at: now,
             revision: None,
             read_lease_end: Moment::default(),
@@ -135,8 +138,8 @@ impl Liveness {
 
     /// Forgets every steward.
     pub(super) fn start_afresh(&mut self, now: Moment) {
-        let Self { used_at, operations_waiting, .. } = *self;
-        *self = Self { used_at, operations_waiting, ..Self::new(now) };
+        let Self { used_at, operations_waiting, long_outages, .. } = *self;
+        *self = Self { used_at, operations_waiting, long_outages, ..Self::new(now) };
     }
 
     pub(super) fn end_waiting(&mut self, now: Moment) {
@@ -239,7 +242,14 @@ impl Liveness {
     }
 
     pub(super) fn note_renewal(&mut self, at: Moment) {
+        // No answer shows a renewal to be older than a lease.
+        let has_leapt = self.renewed_at.is_some_and(|last| at > last + (LEASE - IDLE_RENEWAL));
+        self.long_outages += u64::from(has_leapt);
         self.renewed_at = self.renewed_at.max(Some(at));
+    }
+
+    pub(super) fn long_outages(&self) -> u64 {
+        self.long_outages
     }
 
     pub(super) fn note_revision(&mut self, now: Moment, revision: u64) {

@@ -61,6 +61,8 @@ pub(super) struct Stop {
     #[n(0)] pub(super) files: BTreeSet<Ino>,
     /// Whether a program in no run has made or seen any of their lost writes.
     #[n(1)] pub(super) is_told: bool,
+    /// Present once a close of those writes has failed unheard, so that its program takes them to be saved.
+    #[n(2)] pub(super) has_misled: Option<bool>,
 }
 
 pub(super) struct State {

@@ -33,6 +33,21 @@ impl Mount {
         });
     }
 
+    /// Notes that a program is about to take the lost writes of this stop, if there is one, to be saved.
+    pub fn note_misled(&self) {
+        self.shared.with_state(|state| {
+            if state.stop.as_mut().is_some_and(|stop| stop.has_misled.replace(true).is_none()) {
+                state.record_standing();
+            }
+        });
+    }
+
+    /// If one has, whether it may be a program in no run.
+    pub fn has_misled(&self) -> Option<bool> {
+        let state = self.shared.state.read();
+        state.stop.as_ref().filter(|stop| stop.has_misled.is_some()).map(|stop| stop.is_told)
+    }
+
     /// Whether it has stopped.
     pub fn is_stopped(&self) -> bool {
         self.shared.state.read().stop.is_some()

@@ -19,6 +19,8 @@ enum Attempt {
     NeedsCommit(Ino, Purpose),
     /// These directories move, and writes that an outage has kept are beneath them.
     NeedsKeptWrites(Vec<Ino>),
+    /// Other mounts may have such writes.
+    NeedsOthersKeptWrites(Vec<Ino>),
 }
 
 impl Names {
@@ -60,7 +62,7 @@ impl Names {
         let stamps = [to.1, from.1].map(|name| Stamp::in_name(name).filter(|_| from.0 != to.0));
         let (from, to) = (inode::entry_key(from.0, from.1)?, inode::entry_key(to.0, to.1)?);
         let (mut committed, mut collected, mut replaced) = (Vec::new(), Collected::default(), None);
-        let mut checked = Collected::default();
+        let (mut checked, mut has_asked) = (Collected::default(), false);
         loop {
             self.context.update_losses();
             let attempt = self.context.change(|transaction, now| {
@@ -84,6 +86,9 @@ impl Names {
                     && self.context.has_kept_writes(transaction, &directories)?
                 {
                     return Ok(Attempt::NeedsKeptWrites(directories));
+                }
+                if !directories.is_empty() && !has_asked && self.context.may_others_keep_writes() {
+                    return Ok(Attempt::NeedsOthersKeptWrites(directories));
                 }
                 let files = moving.filter(|entry| entry.kind == Kind::File).map(|entry| entry.ino);
                 let replaces = replaced.is_some() && mode != RenameMode::NoReplace;
@@ -119,6 +124,10 @@ impl Names {
                 }
                 Attempt::NeedsKeptWrites(directories) => {
                     Box::pin(self.context.await_kept_writes(&directories)).await?
+                }
+                Attempt::NeedsOthersKeptWrites(directories) => {
+                    Box::pin(self.context.await_others_kept_writes(&directories)).await?;
+                    has_asked = true;
                 }
             }
         }

@@ -16,7 +16,7 @@ use crate::{Cause, Io, Result, inode, xattr};
 const SQLITE_LOCKS: Range<u64> = 0x4000_0000..0x4000_0200;
 
 impl Names {
-    /// The stamp of `ino`. EAGAIN while a writer is suspended, since its appends have no mark, and EBUSY for a database
+    /// The stamp of `ino`. EAGAIN while a writer is suspended, since its appends may have no mark, and EBUSY for a database
     /// that is in use, since its commits go to another file.
     pub async fn stamp(&self, ino: Ino) -> Result<Stamp> {
         self.context.inspect(|transaction| self.stamp_in(transaction, ino)).await

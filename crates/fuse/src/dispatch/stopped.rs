@@ -1,6 +1,6 @@
 //! A mount that has outlived lost writes refuses every change, lock and sync, until it rejoins.
 //!
-//! A close, an unlock or a write-back only finishes what was let pass before. [`crate::losers`] refuses the reads.
+//! A close, an unlock or a write-back only finishes what was let pass before. [`crate::losers`] refuses the reads, and ends the stores.
 
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -89,9 +89,10 @@ impl KernelCache {
             let holders = file.holders.lock();
             (holders.opener(), holders.user())
         };
-        let mappers = self.files.pins(ino, |pins| {
+        let (mut mappers, mut kin) = self.files.pins(ino, |pins| {
             opener.into_iter().for_each(|leader| pins.note_mapper(leader));
-            pins.trusted_until.is_none_or(|end| end < began).then(|| pins.mappers.clone())
+            let is_due = pins.trusted_until.is_none_or(|end| end < began);
+            is_due.then(|| (pins.mappers.clone(), pins.kin.clone()))
         })??;
         let (notifier, own_calls, count) =
             (self.notifier.clone(), self.own_calls.clone(), mappers.len());
@@ -101,14 +102,19 @@ impl KernelCache {
             let is_harmless = |device: &str| {
                 device == own_calls.device() || Mappers(notifier.device()).are_served_by(device)
             };
+            let children = kin.search(&finder.births);
+            mappers.extend(&children);
             let signs = mappers.iter().filter_map(|it| finder.signs_in(*it, is_harmless));
-            signs.reduce(|one, other| [one, other].concat())
+            Some((signs.reduce(|one, other| [one, other].concat()), children, kin))
         };
-        let signs = timeout(PIN_LOOK_PATIENCE, self.looks().for_user(user, look)).await;
-        let signs = signs.ok().flatten();
+        let found = timeout(PIN_LOOK_PATIENCE, self.looks().for_user(user, look)).await;
+        let (signs, children, kin) = found.ok().flatten().unwrap_or_default();
         let end = Instant::now() + (began.elapsed() * TRUST_PER_LOOK).min(PIN_TRUST_MAX);
         self.files.pins(ino, |pins| {
-            pins.trusted_until = (signs.is_none() && pins.mappers.len() == count).then_some(end);
+            let is_trusted = signs.is_none() && pins.mappers.len() == count;
+            children.into_iter().for_each(|leader| pins.note_mapper(leader));
+            pins.kin.note_searched(kin);
+            pins.trusted_until = is_trusted.then_some(end);
         });
         signs
     }

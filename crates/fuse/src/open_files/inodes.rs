@@ -9,6 +9,7 @@ use tarn_linux::threads::Thread;
 use tarn_mirror::Access;
 
 use super::OpenFiles;
+use super::sandbox_appends::SandboxAppends;
 use crate::bypass::Bypass;
 use crate::pins::Pins;
 use crate::twins::Twins;
@@ -29,6 +30,7 @@ pub(super) struct OpenInode {
     last_rewriter: Option<Thread>,
     /// See `openings.rs`.
     pub(super) openings: HashMap<Thread, Handle>,
+    pub(super) sandbox_appends: Option<Box<SandboxAppends>>,
 }
 
 impl OpenFiles {
@@ -47,6 +49,7 @@ impl OpenFiles {
                 last_rewriter,
                 write_calls,
                 openings: HashMap::new(),
+                sandbox_appends: None,
             }
         });
         open.handles += 1;

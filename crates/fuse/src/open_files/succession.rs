@@ -71,7 +71,7 @@ impl OpenFiles {
             has_write_failed: _,
             has_close_failed: _,
             has_failed_unheard: _,
-            looks_on_at: _,
+            onlooker: _,
             // They are about calls under way. One that has been saved ahead has a record of its own.
             created_by: _,
             write_calls: _,
@@ -121,7 +121,7 @@ impl OpenFiles {
             files,
             releasing,
             has_declined_polls,
-            // Only their twins outlast the calls under way.
+            // Only their twins, pins and announced appends outlast the calls under way.
             inodes: _,
             twin_room: _,
             // They end with this daemon.
@@ -130,6 +130,7 @@ impl OpenFiles {
             released: _,
             oversight: _,
             by_inode: _,
+            has_had_sandbox: _,
         } = self;
         if has_declined_polls.load(Relaxed) {
             self.note_polls_declined();
@@ -139,6 +140,7 @@ impl OpenFiles {
             files.into_iter().for_each(|(handle, file)| self.record(handle, &file));
         }
         self.inodes().into_iter().for_each(|ino| _ = self.twins(ino, |twins| twins.bequeath()));
+        self.inodes().into_iter().for_each(|ino| self.bequeath_sandbox_appends(ino));
         let with_pins = self.inodes().into_iter().filter(|ino| self.has_pins(*ino));
         with_pins.for_each(|ino| _ = self.pins(ino, |pins| pins.record()));
     }
@@ -176,6 +178,9 @@ impl OpenFiles {
         });
         self.enter(handle, &file);
         file.opened_by.inspect(|thread| self.note_opening(ino, *thread, handle));
+        if file.is_in_sandbox() {
+            self.note_sandbox(ino);
+        }
         (file, record.lock_owners)
     }
 
@@ -210,10 +215,10 @@ impl OpenFiles {
                 Err(_) => self.estate().remove(Section::SavedCall, id),
             }
         }
-        Ok(())
+        self.inherit_sandbox_appends()
     }
 
-    fn estate(&self) -> &Estate {
+    pub(super) fn estate(&self) -> &Estate {
         &self.twin_room.estate
     }
 }

@@ -226,7 +226,7 @@ pub(crate) fn device_field(device: &str) -> String {
 }
 
 /// The kernel's own number for the device `major:minor`.
-pub(super) fn device_number(device: &str) -> u32 {
+pub(crate) fn device_number(device: &str) -> u32 {
     let numbers = device.split(':').filter_map(|number| number.parse::<u32>().ok());
     numbers.fold(0, |major, minor| major << 20 | minor)
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::queues::Description;
-use super::{Buffers, Mapping, SystemCall, Thread, field, numbered_entries};
+use super::{Births, Buffers, Mapping, SystemCall, Thread, field, numbered_entries};
 use crate::mount_table::device_and_kind;
 
 /// A thread that has pinned a buffer has gone to sleep within this time, or has counted some bytes as read.
@@ -50,7 +50,11 @@ struct Means {
 
 /// Finds the signs, and remembers for a moment the means of the processes that have many descriptors.
 #[derive(Default)]
-pub struct PinFinder(Mutex<HashMap<Thread, (Instant, Arc<Means>)>>);
+pub struct PinFinder {
+    means: Mutex<HashMap<Thread, (Instant, Arc<Means>)>>,
+    /// For finding the processes to look at.
+    pub births: Births,
+}
 
 impl PinFinder {
     /// The signs in the process whose first thread is `leader`. `None` if it has no means to have had such a read even a
@@ -68,7 +72,7 @@ impl PinFinder {
             return leader.signs(process, &process.means(is_harmless));
         }
         let means = {
-            let mut known = self.0.lock();
+            let mut known = self.means.lock();
             let began = Instant::now();
             known.retain(|_, (end, _)| began < *end);
             let search = || {

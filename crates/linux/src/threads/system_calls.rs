@@ -87,6 +87,11 @@ impl SystemCall {
             }
     }
 
+    /// Whether it is a `statx` of a descriptor that asks for nothing but the size.
+    pub fn asks_only_for_size(&self) -> bool {
+        self.number == SYS_statx && self.is_fstat() && self.arguments[3] as u32 == STATX_SIZE
+    }
+
     /// Whether it is a `rename` or its like.
     pub fn renames(&self) -> bool {
         match self.number {

@@ -245,7 +245,7 @@ impl<'a> Debts<'a> {
         self.possible.iter_mut().chain(&mut self.certain).filter(move |it| it.debtor == process)
     }
 
-    /// An append to a file that has bytes needs no mark.
+    /// An append to a file that has bytes may do without a mark.
     fn reason_of(&self, ino: Ino, edit: &Edit) -> Option<Reason> {
         let size = self.tree.size(ino);
         match edit.replaces() {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 use tarn_linux::mappers::Mappers;
-use tarn_linux::threads::Thread;
+use tarn_linux::threads::{Kin, Thread};
 use tokio::time::sleep;
 
 use crate::kernel_cache::KernelCache;
@@ -36,7 +36,10 @@ impl ForeignBuffers {
     /// Tells the other daemons that `thread` is about to be given pages of `ino`, which could be a read's buffer.
     pub(super) fn announce(self: &Arc<Self>, thread: Thread, ino: Ino) {
         let Some(leader) = thread.leader() else { return };
-        self.cache.files.pins(ino, |pins| pins.note_mapper(leader));
+        if self.cache.files.pins(ino, |pins| pins.note_asker(leader)) == Some(true) {
+            let kin = Kin::of(leader, thread);
+            self.cache.files.pins(ino, |pins| pins.kin.add(kin));
+        }
         let mut announced = self.announced.lock();
         if announced.is_empty() {
             tokio::spawn(Self::weed(Arc::downgrade(self)));
