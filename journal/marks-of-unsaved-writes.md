@@ -39,7 +39,7 @@ A trial build ran the 44 cases that bear on the register. 35 held before, and 9 
 - **Only its writer removes the mark of a mount that is at work.** So a mount can remember its marks until it is next suspended, and looks at the key once for each commit.
 - **Emptying a file removes a suspended writer's mark.** Otherwise a job that was run again within 30 s of a worker's end would have its good output barred afterwards.
 - **An `fsync` through a writable descriptor ignores a dead writer's mark.** Marks outlast a crash, and a database syncs its journal before it rolls back.
-- **Appends to a file that has bytes set no mark.** A log would otherwise pay for a second transaction every second, wait out outages, and be barred from its rotation after every crash.
+- **Appends to a file that has bytes set no mark**, which [now holds only for logs](other-mounts-view-of-lost-writes.md). A log would otherwise pay for a second transaction every second, wait out outages, and be barred from its rotation after every crash.
 - **A fork, a snapshot, a point and a copy keep the marks**, as a crash at that moment would. Their writers' ids are never used again, so they count as losses there. Dropping them would let a fork put a half-written file in place.
 - **A rejoin marks the commits that its lapse has taken.** The first guess was that their marks would say so by staying. But a lone mount loses the mark with the commit, and both mounts then put an empty file in place (`lapse-takes-a-commit-with-its-mark`).
   The mount remembers the version that each such commit was made on. If the file still has it, nothing has been committed since.

@@ -64,7 +64,7 @@ Three lost an `fsync`. The tag, the maker's user and the keeper's bit were each 
 
 **A wrong guess:** that descent from the keeper is enough. The first process of a pid namespace adopts the orphans of whoever has entered that with `nsenter`, so an outsider's daemon can come to descend from a member.
 `/proc` does not say who was adopted. So a child of such a process counts only if it has that one's session, which cannot be joined, and at least its seccomp filters, which cannot be shed.
-The cost is that a true member which calls `setsid` there, as a container's services do, waits for its closes. What remains is an outsider in the sandbox's own session, with as many filters, that orphans itself inside. In a batch it needs the tag too.
+The cost is that a true member which calls `setsid` there, as a container's services do, waits for its closes. A run's command [has a session that no outsider can have](bugs/orphan-of-the-callers-session-passes-for-a-member.md). A batch's has its caller's, where an outsider needs the tag too.
 
 **Cost.** A known thread costs what it did. A new one costs one read of its `status` if its parent is a known member, as before. A run's start makes two more requests.
 A run that 0.2.0 began has named no keeper. After an upgrade it is judged as a batch is, so its programs that have reset the tag, or outlived their `tarn run`, wait for their closes.

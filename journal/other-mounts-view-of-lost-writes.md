@@ -1,7 +1,7 @@
 # What do other mounts see of lost writes?
 
 [The stop](stopping-after-lost-writes.md) protects only the mount that has outlived them. An independent hunt listed four ways in which another mount goes on without them.
-One build had a switch for each remedy. **None was kept, so all four are open.** The times are rough: medians of 15, in one run on four busy cores, with a store of 30 ms.
+One build had a switch for each remedy. **Two are now mended in part, and two are open.** The times are rough: medians of 15, in one run on four busy cores, with a store of 30 ms.
 
 | Build | A lone mount rewrites a file | It commits to SQLite | It appends and closes | Two mounts each append and sync | Rotating a dead mount's synced log |
 | --- | ---: | ---: | ---: | ---: | --- |
@@ -10,13 +10,16 @@ One build had a switch for each remedy. **None was kept, so all four are open.**
 | They are marked while their descriptor is open | 35 | 141 | 33 | 76 | `EIO` |
 | A lone mount's mark waits for the store | 67 | 207 | 35 | 74 | works |
 
-## A rename without a dead mount's appends: open
+## A rename without a dead mount's appends
 
 [The first design](marks-of-unsaved-writes.md) spared logs a mark. The trial set one at the first append after each commit, with the reason of a new file, which other appenders' `fsync`s pass over. A mount that was out of touch did without it, so that a log goes on through an outage.
 The case then held, and so did over 600 others, the checker's `logs` and `stalls`, and the simulator's tests. It cost two mounts nothing that showed, and was landed.
 
 The full suite then failed `waiters_for_one_key_are_served_in_turn`, whose twelve mounts share one log. An `fsync` waited 13.6 s, or 4.4 rounds of the queue where 4 are allowed. The marks' key has one holder at a time, so each append and each `fsync` takes a further turn.
-That slows the use that appends are made for, in step with the number of mounts, so the mark was taken out again. What is left to try is to mark only while no other mount is appending, which the tokens' leases do not yet tell.
+That slows the use that appends are made for, in step with the number of mounts, so the mark was taken out again.
+
+**The mark is now set unless the file is in use as a log** (`fs/src/logs.rs`): this mount has synced its appends, or another has committed to it since this one last did. Those are the two uses that pay for a mark at every record. A shared log pays once for each mount, and a synced one once.
+Any other file pays one transaction and its second copy for each commit of appends, and no PUT. A wrong guess that a draft is a log leaves the loss as it was, which stays listed.
 
 A mark that lasts as long as the descriptor would cover a cut too. But it turns every open log of a vanished worker into a loss, and of every fork and snapshot, though nothing is missing. That needs an operator for no reason, and is the worse bug.
 
@@ -29,8 +32,14 @@ A narrower wait, for files that are empty, was not built.
 ## A writer's `fsync` without a dead mount's writes: open
 
 With that `fsync` failing once, the case holds, and so do 14 cases of databases. But after a mount has died in a large transaction, SQLite's first query on another gives `SQLITE_IOERR_FSYNC`, since it syncs the journal before it rolls back. That is a false error after an ordinary crash, in place of a success through a descriptor that made none of those writes.
+SQLite's journal could be exempted by its name, but no other database's. The manual of 0.2.0 promises that such an `fsync` does not fail, so that would withdraw a promise from them.
 
-## Another mount's swap of directories, before kept writes: open
+## Another mount's swap of directories, before kept writes
 
-Nothing was built, since each way fails on reading. The keeping mount can mark the directories above its file only once the outage is over, and the other mount can rename them at that same moment. Marks that are set beforehand would cost each new file a write for every ancestor.
-The renaming mount could look for marks beneath the directory, but that takes time in the size of the tree. The steward could hold such renames until every mount has said that it keeps nothing, which needs a new message and a level.
+The keeping mount can mark the directories above its file only once the outage is over, and the other mount can rename them at that same moment. Marks that are set beforehand would cost each new file a write for every ancestor.
+The renaming mount could look for marks beneath the directory, but that takes time in the size of the tree. To ask every mount at each rename would make all of them wait for one that has stalled.
+
+**But writes are kept only after 40 s of an outage, which the other mounts see too**, as a leap in the head's renewals. After one, a directory's rename or `fsync` asks every mount to save the root, by the question that marks use. A mount answers that once it keeps no writes beneath the directory.
+If all answer within 1.6 s, nobody asks again until the next outage. Otherwise the call asks about its own directories, for up to 30 s, so that one large upload holds up no others. It needs no new message, and a mount of 0.2.0 answers at once.
+
+It costs nothing until such an outage, or a pause as long. A mount that starts afterwards does not know of it, nor does any if the keeper alone was cut off from the store.

@@ -24,8 +24,25 @@ Appends do neither. They replace no bytes, and a log's writers must go on withou
 | Wait for every marked file, mapped or not | Tried. It failed 10 of 157 cases about stalls and shared files, where the marks alone failed 3, and two of those published an incomplete file. |
 | Only wait before the write | The trial did that. By reasoning, it misses a mapper that stalls between that write and its close. Hence the second rule. |
 | Only wait for a mapper that is suspended | By reasoning, it misses one that is back, and has its pages staged with no token. Hence the write-back's mark. |
-| Have the first change ask every mapper | Not built. Two mounts' write-backs would each hold a page that the other's question must drop. |
+| Have the first change ask every mapper | Not for write-backs, two of which would each hold a page that the other's question must drop. [Calls do](#earlier-stores). |
 | Have the steward's round wait for the mappers | Not built. It would spare a healthy mapper the question, but is a change of protocol. |
+
+## Earlier stores
+
+Those rules let a healthy mapper's store [land on top of a later save](bugs/earlier-store-to-a-mapping-spoils-another-mounts-later-save.md). So the first *call* since a commit asks every mapper that is at work. Where it waits decides whether two such calls deadlock.
+
+| The caller's mount | It asks | Why |
+| --- | --- | --- |
+| Has not mapped the file | In its survey, with the file's turn and without the token | The survey reads the marks anyway, so a file that nobody has mapped costs no further request. |
+| Has mapped it too | Before it takes any turn | Its own write-backs need the turn, and the other mount may be asking for them. |
+| The same, in a truncation or a write through the kernel's pages | The same, for at most 1 s | The kernel writes nothing back meanwhile. If both mounts are in such a call, each goes on without the other's stores. |
+
+The first build let a mapper's holes and truncations ask in the survey. They gave the token up over their own staged stores, and `contested-files-outlast-faults` lost those to a conflict on a healthy mount.
+
+## Marking only where a mapping can store
+
+A `sendfile` or a private mapping beside an `O_RDWR` descriptor sets the mark for nothing, and we looked for a fact that would spare it. There is none. A page that one of those has filled can be stored to, with no request, by a shared mapping in any process that has ever had the descriptor, and `mprotect` sends nothing either.
+To look only at the faulting process would be a guess that loses stores when it is wrong, so nothing was built. The mark is still set only beside such a descriptor.
 
 ## What we had hoped to delete
 

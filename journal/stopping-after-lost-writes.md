@@ -25,7 +25,7 @@ An independent hunt showed four scripts that exit with 0 after one kill and dest
 - **Only runs have seen a write** if a member made it, and no other program had the file open or looked at it before its commit. A `stat` counts, since a script can wait for a size. The estate has an entry for such files alone, so any doubt needs the operator.
 - **A release that fails for good stops the mount too**, unless its program has heard, or a conflict has done it. Otherwise deleting the dating would have left those writes with no guard.
 - **A conflict, or a page that a quota refuses, stops nothing.** Any user could cause those, and after a conflict the file has another mount's newer bytes. So older programs are no longer refused after them, which the changelog withdraws.
-- **Write-backs pass.** They name no caller, and to refuse them would lose stores from before the kill. So [a new mapping gets no pages](bugs/stopped-mount-saves-stores-to-a-new-mapping.md), and an old one is a hole that is left.
+- **Write-backs pass.** They name no caller, and to refuse them would lose stores from before the kill. So [a new mapping gets no pages](bugs/stopped-mount-saves-stores-to-a-new-mapping.md), and an old one's stores [are refused once a close has hidden the loss](bugs/stopped-mount-saves-stores-to-an-old-mapping.md).
 - **A database's shared memory stops nothing.** At first it did, and [an idle connection made every lapse need an operator](bugs/idle-wal-connection-makes-a-lapse-need-an-operator.md).
 - **Outsiders are refused while failed runs are being killed**, though they have seen nothing. Membership is the one thing that tells them apart, and the stop should not rest on it twice.
 - **A failed run's locks are given up for the mount.** Runs used to fail only with a lapse, which ends all locks. In the first build a killed member's unlock was refused like its other changes, and the mount lapsed over it. The checker's `replaced-runs` found that.

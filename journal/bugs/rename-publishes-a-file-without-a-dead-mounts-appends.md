@@ -1,9 +1,13 @@
 # A rename published a file without a dead mount's appends
 
-**Found by** an independent hunt through e47d27c6. A worker appended a body to a draft that had a header, and its daemon was killed. Another mount synced the draft and renamed it over a saved file, with no error.
+**Found by** an independent hunt through e47d27c6.
 
-**Cause.** An append to a file that has bytes sets no mark.
+**How it showed.** A worker appended a body to a draft that had a header, and its daemon was killed. Another mount synced the draft and renamed it over a saved file, with no error.
 
-**Fix.** None. [Two marks were tried](../other-mounts-view-of-lost-writes.md), and each caused another bug.
+**Cause.** An append to a file that has bytes set no mark.
+
+**Fix.** It sets one, unless the file is in use as a log ([the options](../other-mounts-view-of-lost-writes.md#a-rename-without-a-dead-mounts-appends)).
+
+**What is left.** A log's appends (`rename-publishes-a-log-without-a-dead-mounts-appends`).
 
 **Test.** `rename-publishes-a-file-without-a-dead-mounts-appends`.

@@ -1,7 +1,7 @@
-"""A member opens its caller's terminal by its path, as gpg does with an inherited `GPG_TTY`. What it writes there is not held.
+"""A member opens a terminal outside its run by a path that it has found for itself. What it writes there is not held.
 
-Cause: the gate stands in for inherited descriptors, and a run has its caller's view of /dev/pts.
-Fix: a mount namespace in which that path leads to the run's own terminal. Mounts would then have to follow the caller's both ways.
+Cause: the gate stands in for inherited descriptors and variables, and a run has its caller's view of /dev/pts.
+Fix: a mount namespace with its own /dev/pts, which would do more harm (journal/bugs/inherited-variable-leads-round-a-runs-terminal.md).
 """
 from leaks import expect_held
 
