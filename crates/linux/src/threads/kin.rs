@@ -40,7 +40,9 @@ struct Start {
 
 /// All the machine's processes with their stacks, for the searches that begin too long ago to go by ids.
 #[derive(Default)]
-pub struct Births(Mutex<Option<(Start, Arc<[(Thread, u64)]>)>>);
+pub struct Births(Mutex<Option<(Start, Stacks)>>);
+
+type Stacks = Arc<[(Thread, u64)]>;
 
 impl Kin {
     /// Those of the process whose first thread is `leader`, and of which `waiting` waits for our reply.
@@ -91,7 +93,7 @@ impl Kin {
 }
 
 impl Births {
-    fn all(&self, last: u32) -> (Start, Arc<[(Thread, u64)]>) {
+    fn all(&self, last: u32) -> (Start, Stacks) {
         let known = self.0.lock().clone().filter(|it| it.0.at.elapsed() < ROUND_TIME_MIN);
         known.unwrap_or_else(|| {
             let start = Start { after: last.saturating_sub(SETTLED_IDS), at: Instant::now() };
