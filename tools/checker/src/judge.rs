@@ -16,6 +16,7 @@ mod notices;
 mod permissions;
 mod register;
 mod runs;
+mod stops;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -64,6 +65,7 @@ pub(crate) fn judge(history: &History) -> Verdict {
     permissions::check(&case, &mut verdict);
     exclusion::check(&case, &mut verdict);
     unsaved::check(&case, &mut verdict);
+    stops::check(&case, &mut verdict);
     liveness::check(&case, &mut verdict);
     verdict
 }

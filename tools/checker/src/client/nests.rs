@@ -23,7 +23,7 @@ pub(super) fn build(nest: &Path, id: OperationId) -> io::Result<Outcome> {
     unless_exists(placed, |()| finish_names(&[nest], Commit::Fsync))
 }
 
-/// Changes nothing if either directory has moved on meanwhile, or if the move would make a loop.
+/// Changes nothing if either directory has moved on meanwhile, if the move would make a loop, or if it is there already.
 pub(super) fn move_into(nest: &Path, moved: u8, into: Option<u8>) -> io::Result<Outcome> {
     let found = descendants(nest, 0)?;
     let find = |number: u8| found.iter().find(|path| path.ends_with(number.to_string()));
@@ -31,6 +31,8 @@ pub(super) fn move_into(nest: &Path, moved: u8, into: Option<u8>) -> io::Result<
     let (Some(from), Some(parent)) = (find(moved), parent) else { return Ok(Outcome::Absent) };
     match fs::rename(from, parent.join(moved.to_string())).during("rename") {
         Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(Outcome::Absent),
+        // The kernel answers that by itself.
+        Ok(()) if from.parent() == Some(parent) => Ok(Outcome::Absent),
         renamed => unless_absent(renamed, |()| Ok(Outcome::Done)),
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Case, Promise, Verdict, unsaved};
-use crate::history::{Action, Fault, Manner, Operation, Outcome, SECOND, Subject, Time};
+use crate::history::{Action, Manner, Operation, Outcome, SECOND, Subject, Time};
 
 /// How long a mount with `--rejoin` is given, free of faults, to confirm a change again.
 const REJOINING: Time = 20 * SECOND;
@@ -34,7 +34,6 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         }
     }
     check_zombies(case, verdict);
-    check_stops(case, verdict);
     check_rejoining(case, verdict);
     for inspection in &case.history.inspections {
         let promise = match inspection.subject {
@@ -101,25 +100,6 @@ fn check_zombies(case: &Case, verdict: &mut Verdict) {
         } else if must_fail && case.timeline.has_lapsed_since(made, fsync) {
             verdict.check(&[Promise::Fenced], !fsync.succeeded(), || {
                 format!("an fsync succeeded after a pause of 40 s\n{fsync}")
-            });
-        }
-    }
-}
-
-/// A mount that has asked for its operator changes and syncs nothing until that has come.
-fn check_stops(case: &Case, verdict: &mut Verdict) {
-    for stop in case.timeline.stops().filter(|it| it.label == Fault::STOP) {
-        let is_within = |it: &&Operation| {
-            stop.strikes(it)
-                && stop.in_force < it.start
-                && it.end < stop.in_force + Fault::STOP_TRIAL
-        };
-        // A directory of a nest may be moved to where it is, which the kernel answers by itself.
-        let is_sent = |it: &&Operation| !matches!(it.action, Action::Nest { .. });
-        let calls = case.history.operations.iter().filter(is_within).filter(is_sent);
-        for call in calls.filter(|it| it.action.is_change() || it.action.is_fsync()) {
-            verdict.check(&[Promise::Fenced], !call.succeeded(), || {
-                format!("a mount that had stopped made a change, or synced\n{call}")
             });
         }
     }

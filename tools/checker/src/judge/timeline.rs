@@ -169,6 +169,13 @@ impl<'a> Timeline<'a> {
         self.of_kind(FaultKind::Stop)
     }
 
+    /// Whether a fault other than a replacement has begun by the end of `stop`, and so may have lost writes or failed calls too.
+    pub(super) fn is_troubled_by(&self, stop: &Fault) -> bool {
+        self.faults.iter().any(|it| {
+            !matches!(it.kind, FaultKind::Replacement | FaultKind::Stop) && it.began <= stop.ended
+        })
+    }
+
     /// Whether the operation's mount failed a call during `pause`, or just after it.
     fn has_failed_at(&self, pause: &Fault, operation: &Operation) -> bool {
         self.failures_beside(operation)

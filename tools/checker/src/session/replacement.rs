@@ -13,9 +13,10 @@ use crate::process;
 
 impl Session<'_> {
     pub(crate) fn replace_daemon(&mut self, label: &str, kills: bool) {
-        let (fault, old) = (self.kill_fault(label, now()), self.daemon_id());
+        let (mut fault, old) = (self.kill_fault(label, now()), self.daemon_id());
         if kills {
             process::signal(old, Signal::KILL);
+            fault.in_force = now();
         } else {
             let mut upgrade = Command::new(&self.machine.volume.tarn);
             upgrade.arg("upgrade").arg(self.machine.mount_point());

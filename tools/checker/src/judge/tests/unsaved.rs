@@ -58,8 +58,10 @@ fn a_link_fails_only_once_a_struck_writer_has_had_five_seconds_to_answer() {
     });
 }
 
-/// A kill at once, and a stop of ten seconds. The story goes on from their start.
-fn stop(story: &mut Story) {
+/// A kill that catches a write to "lost" with this outcome, and a stop of ten seconds. The story goes on from their start.
+fn stop_after(story: &mut Story, write: Outcome) {
+    story.add(0, "lost", OVERWRITE, write);
+    story.rewind(1);
     story.fault(FaultKind::Replacement, 0, 0);
     story.rewind(1);
     story.fault(FaultKind::Stop, 0, 10);
@@ -69,17 +71,52 @@ fn stop(story: &mut Story) {
     story.rewind(11);
 }
 
+fn stop(story: &mut Story) {
+    stop_after(story, refusal("close"));
+}
+
+/// One call on a mount that has just stopped.
+fn try_stopped(story: &mut Story, path: &str, action: Action, outcome: Outcome) {
+    stop(story);
+    story.add(0, path, action, outcome);
+    if let [.., Event::Began { at: start, .. }, Event::Ended { at: end, .. }] =
+        &mut story.events[..]
+    {
+        (*start, *end) = (*start + 1, *start + 2);
+    }
+}
+
+#[test]
+fn a_mount_stops_only_for_a_lost_write() {
+    assert_breaks(&[Undisturbed], |story, wrong| {
+        stop_after(story, if wrong { Outcome::Done } else { refusal("close") });
+    });
+}
+
 #[test]
 fn a_stopped_mount_changes_nothing() {
-    assert_breaks(&[Fenced], |story, wrong| {
-        stop(story);
-        story.add(0, "f", CREATE, if wrong { Outcome::Done } else { refusal("open") });
-        if let [.., Event::Began { at: start, .. }, Event::Ended { at: end, .. }] =
-            &mut story.events[..]
-        {
-            (*start, *end) = (*start + 1, *start + 2);
-        }
-    });
+    for change in [CREATE, Action::Nest { moved: 0, into: None }] {
+        assert_breaks(&[Fenced], |story, wrong| {
+            let outcome = if wrong { Outcome::Done } else { refusal("open") };
+            try_stopped(story, "f", change.clone(), outcome);
+        });
+    }
+}
+
+#[test]
+fn a_stopped_mount_refuses_only_changes_and_its_lost_files_and_only_with_eio() {
+    let stale = Outcome::Failed("open: Stale file handle (os error 116)".into());
+    for (path, action, outcome) in [
+        ("whole", Action::READ, refusal("open")),
+        ("lost", Action::STAT, refusal("stat")),
+        ("", Action::List, refusal("opendir")),
+        ("f", CREATE, stale),
+    ] {
+        assert_breaks(&[Undisturbed], |story, wrong| match wrong {
+            true => try_stopped(story, path, action.clone(), outcome.clone()),
+            false => try_stopped(story, "lost", Action::READ, refusal("open")),
+        });
+    }
 }
 
 #[test]
