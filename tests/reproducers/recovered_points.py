@@ -1,4 +1,5 @@
 """A busy volume that crashes with more in its lanes than one part of a checkpoint, and whose points must each be one moment."""
+import errno
 import itertools
 import json
 import os
@@ -24,7 +25,7 @@ def crash_while_saving_in_turn(rig):
         (mounts[name] / name).mkdir()
     for name, thread in itertools.product(["busy", "c", "d", "e"], "123"):
         (mounts[name] / name / thread).mkdir()
-        threading.Thread(target=may_fail(churn), args=[mounts[name] / name / thread], daemon=True).start()
+        threading.Thread(target=may_fail(churn, errno.ENOENT), args=[mounts[name] / name / thread], daemon=True).start()
     time.sleep(5)
     saved = []
     for number in range(64):

@@ -1,5 +1,6 @@
 """In an outage, a call that has dirty pages written back fails in time though a fault on its file is waiting. An unlock goes on after the outage."""
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
@@ -26,7 +27,7 @@ def run(rig):
 
     rig.control(down=True)
     time.sleep(3)
-    threading.Thread(target=may_fail(os.write), args=(os.memfd_create("sink"), pages)).start()
+    threading.Thread(target=may_fail(os.write, errno.EFAULT), args=(os.memfd_create("sink"), pages)).start()
     time.sleep(1)
     changing, unlocking = threading.Thread(target=change_mode), threading.Thread(target=fcntl.flock, args=(file, fcntl.LOCK_UN))
     changing.start(), unlocking.start()

@@ -1,5 +1,6 @@
 """In an outage, fsync fails in time though a fault on its file is waiting. It has the file's lock meanwhile, which a read needs too."""
 import contextlib
+import errno
 import mmap
 import os
 import threading
@@ -27,7 +28,7 @@ def run(rig):
     syncing = threading.Thread(target=sync)
     syncing.start()
     time.sleep(3)
-    threading.Thread(target=may_fail(os.write), args=(os.memfd_create("sink"), pages)).start()
+    threading.Thread(target=may_fail(os.write, errno.EFAULT), args=(os.memfd_create("sink"), pages)).start()
     syncing.join(OUTAGE - 3)
     rig.expect(not syncing.is_alive(), f"fsync is still waiting after {OUTAGE} s")
     rig.control(down=False)

@@ -22,7 +22,7 @@ def run(rig):
     probe, busy, punched, emptied = (os.open(a / name, os.O_WRONLY) for name in names)
     os.write(punched, b"new"), os.write(emptied, b"new")
     # The daemon waits for this call before its last commit.
-    writer = threading.Thread(target=may_fail(os.writev), args=(busy, [b"n" * 2 * MIB, page]))
+    writer = threading.Thread(target=may_fail(os.writev, errno.EFAULT), args=(busy, [b"n" * 2 * MIB, page]))
     writer.start()
     while os.fstat(busy).st_size < MIB:
         time.sleep(0.01)
