@@ -3,7 +3,7 @@ import copy
 from collections.abc import Callable
 from typing import Any
 
-from programs import Facts
+from programs import HOMES, Facts
 from verdict import NEVER, Record, Verdict, meets, went_well
 
 Doctor = Callable[[Verdict], Any]
@@ -53,23 +53,28 @@ def chain(judged: Verdict) -> Facts:
     return max(judged.audit["chains"].values(), key=lambda found: len(found["log"]))
 
 
+def kept_commits(judged: Verdict) -> set[str]:
+    return {row[1] for found in judged.audit["databases"].values() for row in found["ledger"]}
+
+
 def lose_commit(judged: Verdict, test: Callable[[Facts], Any], **facts: Any) -> None:
     """Another transaction takes its place at once."""
-    ledger = judged.audit["databases"]["busy"]["ledger"]
-    op = find(judged, "commit", lambda op: any(row[1] == op["id"] for row in ledger) and test(op), database="busy", **facts)
+    kept = kept_commits(judged)
+    op = find(judged, "commit", lambda op: op["id"] in kept and test(op), **facts)
     judged.ops["commit"].append(op | {"id": "rival"})
-    ledger[op["saw"][0] + 1][1] = "rival"
+    judged.audit["databases"][op["database"]]["ledger"][op["saw"][0] + 1][1] = "rival"
 
 
 def is_read_elsewhere(judged: Verdict, op: Facts) -> bool:
-    return any(query.get("saw", [0, 0])[1] == op["id"] and query["node"] != op["node"] for query in judged.ops["query"])
+    return any(query.get("saw", [0, 0])[1] == op["id"] and query["node"] != op["node"] and not query["in_run"]
+               for kind in ("query", "commit") for query in judged.ops[kind])
 
 
 def read_old(judged: Verdict, **facts: Any) -> None:
     """Shows a query the commit before the last that had returned."""
     commits = {op["id"]: op for op in judged.ops["commit"] if went_well(op)}
-    kept = {row[1] for row in judged.audit["databases"]["busy"]["ledger"]}
-    op = find(judged, "query", lambda op: op["saw"][1] in commits and op["saw"][1] in kept and commits[op["saw"][1]]["end"] < op["start"], database="busy", **facts)
+    kept = kept_commits(judged)
+    op = find(judged, "query", lambda op: op["saw"][1] in commits and op["saw"][1] in kept and commits[op["saw"][1]]["end"] < op["start"], **facts)
     op["saw"] = commits[op["saw"][1]]["saw"]
 
 
@@ -136,8 +141,8 @@ breaks("what a run had seen before it spoke survives", lambda it: lose_what_was_
 breaks("a run on a mount that lives has its command's status",
        lambda it: next(group for group in it.groups.values() if group["in_run"] and not it.is_struck(group["node"], group["start"], group["end"])).update(status=125))
 breaks("a run that succeeds has delivered all that it sent", withhold_output)
-breaks("a database is intact", lambda it: it.audit["databases"]["quiet"].update(integrity="page 7 is never used"))
-breaks("transactions form one series", lambda it: it.audit["databases"]["busy"]["ledger"].pop(2))
+breaks("a database is intact", lambda it: it.audit["databases"]["guest"].update(integrity="page 7 is never used"))
+breaks("transactions form one series", lambda it: it.audit["databases"][HOMES[0]]["ledger"].pop(2))
 breaks("a confirmed commit survives", lambda it: lose_commit(it, bool, in_run=False, synchronous="full"))
 breaks("a confirmed commit in a run survives", lambda it: lose_commit(it, lambda op: it.told(op) < NEVER, defers=True, synchronous="full"))
 breaks("an unconfirmed commit is lost only with its mount", lambda it: lose_commit(it, bool, synchronous="off"))
@@ -159,6 +164,7 @@ breaks("a merge changes each file and new tree in one step", lambda it: find(it,
 breaks("a merge changes each file and new tree in one step", lambda it: find(it, "glance", lambda op: op["shown"] == "fork-new/2", tree_was_there=True).update(shown="absent"))
 breaks("no call fails on a mount that lives", lambda it: find(it, "step", lambda op: is_calm(it, op)).update(error="EIO"))
 breaks("no call fails on a mount that lives", lambda it: find(it, "exit", lambda op: is_calm(it, op)).update(status=-7))
+breaks("no call fails on a mount that lives", lambda it: find(it, "query", lambda op: is_calm(it, op), database=HOMES[0]).update(error="SQLITE_PROTOCOL"))
 breaks("an upgrade fails no call", fail_in_an_upgrade)
 breaks("a mount lapses only after a long stall, a whole cut or two faults", lapse_for_nothing)
 breaks("a mount stops only after its own kill or lapse", lambda it: lapse_for_nothing(it, "stop"))

@@ -143,7 +143,7 @@ class Driver:
             if not node.is_up.wait(.2):
                 continue
             group, defers, start = next(self.numbers), in_run and chance.random() < .5, self.now()
-            argv = self.program("work", point, group=group, in_run=in_run, until=start + chance.uniform(3, 25), port=7000,
+            argv = self.program("work", point, group=group, node=node.number, in_run=in_run, until=start + chance.uniform(3, 25), port=7000,
                                 slot=4 * node.number + 2 * in_run, stop=SLOTS + node.number)
             gate = [self.rig.binary, "run", str(point), *["--defer-fsync"] * defers, "--"] * in_run
             if gate and self.options.ungated:
@@ -288,7 +288,7 @@ class Driver:
         """Whether every group has taken a step since then, and some mount has committed to each database."""
         wanted = {f"{slot}" for slot in range(SLOTS) if self.board[slot] == self.marks[slot]} | set(programs.DATABASES)
         for path in (self.home / "history").iterdir():
-            if path.suffix in (".bank", ".visit") and path.stat().st_mtime > time.time() - 2:
+            if path.suffix in (".bank", ".visit") and path.stat().st_mtime > time.time() - (self.now() - since):
                 lines = [json.loads(line) for line in path.read_text().split("\n")[:-1]]
                 wanted -= {first["database"] for first, second in itertools.pairwise(lines)
                            if first.get("kind") == "commit" and first["start"] > since and second["id"] == first["id"] and "error" not in second}

@@ -28,7 +28,8 @@ Facts = dict[str, Any]
 MARKER = "in-the-clear"  # in every file and in many names, to be looked for in an encrypted volume's store
 RECORD, STEPS, ACCOUNTS = 64, 10**6, 200
 SLOTS = 16  # on the board: two chains for each of two groups on each of four mounts
-DATABASES = ("busy", "quiet")  # the first always has connections, and the second often has none
+HOMES = tuple(f"home-{node}" for node in range(4))  # WAL admits one mount at a time, and each keeps connections to one of these
+DATABASES = (*HOMES, "guest")  # every mount visits the last, which often has no connection
 SCHEMA = f"""
 pragma journal_mode = wal;
 create table ledger (place integer primary key, id text, after text, padding);
@@ -228,18 +229,19 @@ class Program:
             connection.execute("commit")
 
     def visit(self) -> None:
-        self.bank("quiet")
+        self.bank(is_home=False)
 
-    def bank(self, database: str = "busy") -> None:
-        """Writes, reads and checkpoints. It keeps a connection to the busy database, until an error or for a while."""
+    def bank(self, is_home: bool = True) -> None:
+        """Writes, reads and checkpoints. It keeps a connection to its mount's own database, until an error or for a while."""
+        database = HOMES[self.plan["node"]] if is_home else "guest"
         while self.is_at_work():
             with self.op("connect", database=database):
                 connection = self.connect(database)
             if self.has_failed:
                 time.sleep(.3)
                 continue
-            for _ in range(self.random.randrange(40) if database == "busy" else 1):
-                if (choice := self.random.random()) < (.06 if database == "busy" else .6):
+            for _ in range(self.random.randrange(40) if is_home else 1):
+                if (choice := self.random.random()) < (.06 if is_home else .6):
                     self.transact(connection, database)
                     while not self.has_failed and self.random.random() < .7:
                         self.transact(connection, database)
@@ -254,7 +256,7 @@ class Program:
                 self.tell()
                 self.nap(.3)
             connection.close()
-            self.nap(.3 if database == "busy" else 8)
+            self.nap(.3 if is_home else 8)
 
     def query_once(self, connection: sqlite3.Connection) -> list[Any]:
         connection.execute("begin")
@@ -264,15 +266,16 @@ class Program:
 
     def twins(self) -> None:
         """One connection keeps a snapshot, while another in the same process begins one transaction after another."""
+        home = HOMES[self.plan["node"]]
         while self.is_at_work():
-            with self.op("snapshot", database="busy") as op, contextlib.closing(self.connect("busy")) as first, contextlib.closing(self.connect("busy")) as second:
+            with self.op("snapshot", database=home) as op, contextlib.closing(self.connect(home)) as first, contextlib.closing(self.connect(home)) as second:
                 first.execute("begin")
                 op["saw"], until = self.query(first), self.now() + self.random.uniform(.2, 4)
                 while self.now() < until and self.is_at_work():
                     if self.random.random() < .01:
-                        self.transact(second, "busy")
+                        self.transact(second, home)
                     else:
-                        with self.op("query", database="busy", is_twin=True) as inner:
+                        with self.op("query", database=home, is_twin=True) as inner:
                             inner["saw"] = self.query_once(second)
                     if self.has_failed:
                         break

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from programs import ACCOUNTS, Facts
+from programs import ACCOUNTS, HOMES, Facts
 
 NEVER = float("inf")
 PATIENCE = 30  # a shorter stall or outage fails no call
@@ -176,7 +176,7 @@ class Verdict:
                 self.check(56, "a transaction sees one state", sums == [0, ACCOUNTS] and op.get("again", op["saw"]) == op["saw"] and (id in commits or not place), op)
                 rule = "a second connection in a process" if op.get("is_twin") else "a transaction"
                 self.check(56, f"{rule} sees every commit that had returned", place >= owed, op, commits.get(by))
-                if id in commits and commits[id]["node"] != op["node"]:
+                if id in commits and commits[id]["node"] != op["node"] and (not op["in_run"] or self.told(op) < NEVER):
                     self.check(56, "a commit that another mount has read survives", places.get(id) == place, op, commits[id])
 
     def merges(self) -> None:
@@ -217,7 +217,7 @@ class Verdict:
         for op in (op for ops in self.ops.values() for op in ops if op["end"] < NEVER):
             error = op.get("error") or op.get("status") or ""
             self.check(56, "SQLite finds no damage", not str(error).startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB", "SQLITE_CONSTRAINT")), op)
-            if str(error).startswith(("SQLITE_BUSY", "SQLITE_PROTOCOL")):
+            if str(error).startswith("SQLITE_BUSY") or error == "SQLITE_PROTOCOL" and op["database"] not in HOMES:
                 self.notes["transactions that were told to try again"] += 1
             elif error and (self.is_struck(op["node"], self.groups[op["group"]]["start"], op["end"]) or self.is_in_long_trouble(op)):
                 self.notes["failed operations on a mount that had died or lapsed, or in a fault of over 30 s"] += 1
