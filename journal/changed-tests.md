@@ -908,3 +908,39 @@ A second reader found the first **as strict**. The second is **weaker, as the fo
 
 `moving_trees.py` slept for 2 s after an upgrade, while its three programs raised 10,000 events a second by their own opens. On a quick machine that overflowed the kernel's queue. It now reads events for those 2 s.
 A second reader found that the same programs overflow it on a local disk, 3 times of 3, and that the new test is **as strict**. An upgrade that took over 1.6 s could still overflow it.
+
+## The judges of a stop, and `may_fail`
+
+Each was read by somebody who had not written it, who also made the stricter rules.
+
+| Judge | Verdict |
+| --- | --- |
+| The checker excuses a stopped mount's failures (12933b5f) | **Kinder than the manual.** Any error of any call passed, and a stop needed no cause. Now the kill must have failed a call that was writing. In the half second before the rejoin only `EIO` may come, no listing or `stat` by name may fail, and a read only if its file was being written. |
+| `check_stops`, which fails a change or a sync in that half second | **Stricter**, and kept, in `judge/stops.rs`. |
+| Its exemption of a nest's moves (8a24f783) | **Too wide.** It spared every move for the sake of those that go nowhere. The client now records those as no change, and the exemption is gone. |
+| The first `msync` through an old mapping may fail once (12933b5f) | **As the manual says**: each descriptor that was open hears of a loss. From reading alone. |
+| `rivals` in the promise check's `keeps_lock` (65a689fc) | **The same operations**, found by an index. From reading alone. |
+| The rig's `may_fail` | **Kinder than the manual.** It hid every `OSError`. It now passes `EIO`, `ENOTCONN` and `ECONNABORTED`. Three cases add `EFAULT`, for a page that cannot be had, and one scene `ENOENT`, for a mount that it detaches. |
+| The workspace check's WAL databases | **Nearly idle since WAL again admits one mount**, and every refusal was excused. Each mount now has a database of its own, which may never be refused, and all visit a fifth. One rule is narrower, as the contract is: a commit that only another run has read must survive once that run has reported. |
+
+We doctored a real record of `replacements` with a failed listing, an `ESTALE` and a stop after an upgrade. The judge of before passed it, and the new one found all three. Its unit tests have those and a nest's move.
+The new rules are still kind in two ways. Under load most kills fail some writer's call, so a needless stop would seldom be noticed. And they ask for no cause once another kind of fault has come, as in `troubled-replacements`.
+
+On three crowded cores the new judge passed seven whole runs of `replacements`, with 109 stops. It passed two of `replaced-runs` and one each of `replaced-tables` and `troubled-replacements`, and with one round of faults three more of the first and two of the second. So the last two are short of five, but CI runs only `replacements`.
+Twelve cases that use `may_fail` held five times each, and the two that came back 20 times. The two other cases that share `recovered_points.py` were not run.
+The workspace check passed its deck `self-test` and one run of three faults, and 46 of its 47 doctors were caught. The record had no place for the last, which is about merges. Its longer decks were not run.
+
+## The cases of the cached mount
+
+e47d27c6 had 18 cases in `cases/cached`, and 32 more came before [the option was withdrawn](withdrawing-cached-mounts.md). Twenty of the 50 moved to plain mounts, six of them among those 18. A second reader went through the other twelve, and ran all but three on plain mounts, without their checks of what the kernel keeps. Each held.
+
+| Deleted case | Verdict |
+| --- | --- |
+| `input-waits-for-a-stopped-daemon` | **Its first half was about plain mounts**: input enters a run by 12 channels while the daemon is stopped. That is back as `runs/input-waits-for-no-daemon`, with all 13 beside a cut. |
+| `cached-ancestors-refuse-a-rename-that-makes-no-loop` | **It applies to any mount**, and is back as `moved-directories/old-ancestors-make-no-false-loop`. |
+| `starved-caller-leads-no-member-to-a-stale-answer` | **Justified.** It needs old attributes in the kernel. On a plain mount three attempts planted none. |
+| `cached-mode-gives-no-descriptor` | **Justified.** Its opens begin before the `chmod`, so on a plain mount either answer is right. |
+| `cached-mount-loses-a-rename-of-a-kept-name`, `cached-mount-takes-a-renames-source-for-its-target`, `cached-mount-tells-a-truncate-from-an-open`, `cached-names-end-with-a-lapse`, `cached-names-end-with-a-sleep` | **Justified.** Each is about a lookup or a request that a cached mount left out, and a plain one sends. |
+| `cached-mount-answers-warm-calls-by-itself`, `cached-option-passes-through-fstab-and-the-agent`, `cached-listing-behind-a-rename-outwaits-deadline` | **Justified**, and not run. The first two test the option, and the third only repeats a plain case. |
+
+Six of the later cases were run on plain mounts too, and held. The other deleted ones were judged by their descriptions alone.

@@ -18,6 +18,8 @@ The comparison copies each byte twice, and came after the figures below.
 
 ## What the tests notice
 
+These tests went with [the cached mount](withdrawing-cached-mounts.md). [What one said of a plain mount](changed-tests.md#the-cases-of-the-cached-mount) is now `input-waits-for-no-daemon`.
+
 | Sabotage | Test | What it showed |
 | --- | --- | --- |
 | The run holds no input | `input-waits-for-a-stopped-daemon` | 12 of 13 channels were heard while the daemon was stopped. |
