@@ -926,7 +926,7 @@ Each was read by somebody who had not written it, who also made the stricter rul
 We doctored a real record of `replacements` with a failed listing, an `ESTALE` and a stop after an upgrade. The judge of before passed it, and the new one found all three. Its unit tests have those and a nest's move.
 The new rules are still kind in two ways. Under load most kills fail some writer's call, so a needless stop would seldom be noticed. And they ask for no cause once another kind of fault has come, as in `troubled-replacements`.
 
-On three crowded cores the new judge passed seven whole runs of `replacements`, with 109 stops. It passed two of `replaced-runs` and one each of `replaced-tables` and `troubled-replacements`, and with one round of faults three more of the first and two of the second. So the last two are short of five, but CI runs only `replacements`.
+On three crowded cores the new judge passed seven whole runs of `replacements` and one of half the length, with 114 stops. It passed two of `replaced-runs` and one each of `replaced-tables` and `troubled-replacements`, and with one round of faults three more of the first and four of the second. So the last is short of five, but CI runs only `replacements`.
 Twelve cases that use `may_fail` held five times each, and the two that came back 20 times. The two other cases that share `recovered_points.py` were not run.
 The workspace check passed its deck `self-test` and one run of three faults, and 46 of its 47 doctors were caught. The record had no place for the last, which is about merges. Its longer decks were not run.
 
