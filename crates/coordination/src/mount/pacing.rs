@@ -38,8 +38,9 @@ const BARRIER_PACE: Duration = Duration::from_millis(50);
 const BARRIER_RACE_PACE: Duration = Duration::from_millis(500);
 /// So many may come at once after a silence, as a command's last lines, its exit and the next prompt do.
 const BARRIER_BURST: u32 = 4;
-/// The mounts of a volume tend to end a step together, so their barriers share this many copies.
-const BARRIER_COPIES_IN_ALL: u32 = 24;
+/// The mounts of a volume tend to end a step together, so their barriers share this many copies. On 25 mounts the last
+/// then saves a round as much as an `fsync`'s last does (`journal/one-round.md`).
+const BARRIER_COPIES_IN_ALL: u32 = 75;
 
 /// What a lane is being used for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -278,6 +279,16 @@ mod tests {
         let (delays, copies): (Vec<_>, Vec<_>) = (0..100).map(|_| pass()).unzip();
         assert!(delays.iter().sum::<Duration>() > BARRIER_PACE * 97);
         assert_eq!(copies.iter().sum::<u32>(), 100 + 3 * 9);
+    }
+
+    #[test]
+    fn barriers_get_fewer_copies_among_more_mounts() {
+        let copies = [1, 18, 25, 37, 38, 1000].map(|mounts| {
+            let mut pacing = Pacing::default();
+            pacing.delay_of_barrier(at(0), mounts);
+            pacing.send(at(0), Role::Private, false, 1)
+        });
+        assert_eq!(copies, [4, 4, 3, 2, 1, 1]);
     }
 
     #[test]
