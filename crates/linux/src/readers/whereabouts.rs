@@ -8,7 +8,7 @@ use crate::threads::Thread;
 
 /// A caller is worth following once it has made this many requests. A compiler or a shell command makes
 /// fewer in its whole life, and summoning followers for those costs more than it saves.
-const BUSY: u16 = 256;
+const BUSY: u16 = 96;
 /// A caller is looked for again after this many requests if a follower is where it was last seen.
 const TRUST: u16 = 64;
 /// And after this many if none is.
