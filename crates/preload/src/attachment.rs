@@ -72,10 +72,12 @@ impl Reading {
         same
     }
 
-    /// Asks the daemon of the mount at `root` to publish `name` in `directory`, which it may not be able to.
+    /// Asks the daemon of the mount at `root` to publish the names on `path` from `directory`, which it may not be able to.
     #[inline(never)]
-    pub(crate) fn ask_for(&self, root: &CStr, directory: u64, name: &[u8]) -> Option<()> {
-        let request = Request::Publish(self.table.identity().secret, directory, name);
+    pub(crate) fn ask_for(&self, root: &CStr, directory: u64, path: &[u8]) -> Option<()> {
+        let first = || path.split(|byte| *byte == b'/').next();
+        let path = Some(path).filter(|it| it.len() <= Request::PATH_BYTES_MAX).or_else(first)?;
+        let request = Request::Publish(self.table.identity().secret, directory, path);
         let is_heard = kernel::get_attribute(root, request.encode(&mut [0; _])?, &mut []);
         if !is_heard {
             self.detach();

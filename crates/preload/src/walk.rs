@@ -125,7 +125,8 @@ impl<'a> Walk<'a> {
                 continue;
             }
             let (table, ino) = (self.reading.table, self.ino);
-            let found = self.search(name, |directory| {
+            let rest = path.get(name.as_ptr().addr() - path.as_ptr().addr()..)?;
+            let found = self.search(rest, |directory| {
                 Some(table.name(ino, directory, name)).filter(|it| it.kind != Name::UNKNOWN)
             })?;
             if found.kind == Name::ABSENT {
@@ -138,9 +139,9 @@ impl<'a> Walk<'a> {
         (!goes_on).then_some(true)
     }
 
-    /// What `look` finds in the present directory, for which it needs `name`.
-    fn search<T>(&mut self, name: &[u8], look: impl Fn(&Inode) -> Option<T>) -> Option<T> {
-        let found = self.or_ask_for((self.ino, name), || {
+    /// What `look` finds in the present directory, for which it needs the first name of `path`.
+    fn search<T>(&mut self, path: &[u8], look: impl Fn(&Inode) -> Option<T>) -> Option<T> {
+        let found = self.or_ask_for((self.ino, path), || {
             let directory = self.inode(Inode::SEARCHABLE)?;
             Some((directory.stat.mode, look(&directory)?))
         });
@@ -161,10 +162,10 @@ impl<'a> Walk<'a> {
 
     fn or_ask_for<T>(
         &self,
-        (directory, name): (u64, &[u8]),
+        (directory, path): (u64, &[u8]),
         look: impl Fn() -> Option<T>,
     ) -> Option<T> {
-        look().or_else(|| self.reading.ask_for(self.root, directory, name).and_then(|()| look()))
+        look().or_else(|| self.reading.ask_for(self.root, directory, path).and_then(|()| look()))
     }
 
     fn place(&self) -> Place {

@@ -20,22 +20,26 @@ pub type Secret = [u64; 2];
 pub enum Request<'a> {
     /// Asks for the path of the caller's table.
     Attach,
-    /// Asks that a table show a directory, and a name in it unless that is empty.
+    /// Asks that a table show a directory, and each name of a path from there, which may be empty. A daemon of 0.2.0 takes
+    /// a path for one name, which nobody will look for.
     Publish(Secret, u64, &'a [u8]),
 }
 
 impl<'a> Request<'a> {
+    /// The longest path for which there is room.
+    pub const PATH_BYTES_MAX: usize = 255 - PREFIX.len() - 3 * DIGITS;
+
     /// The name of the attribute, if it is not too long for one.
     pub fn encode(self, buffer: &mut [u8; 256]) -> Option<&CStr> {
         let mut room = buffer.iter_mut();
         let mut push = |byte| room.next().map(|place| *place = byte);
         PREFIX.iter().copied().try_for_each(&mut push)?;
-        if let Self::Publish([first, second], directory, name) = self {
+        if let Self::Publish([first, second], directory, path) = self {
             for number in [first, second, directory] {
                 let digit = |at| b"0123456789abcdef"[(number >> (4 * at)) as usize % 16];
                 (0..DIGITS).rev().map(digit).try_for_each(&mut push)?;
             }
-            name.iter().copied().try_for_each(&mut push)?;
+            path.iter().copied().try_for_each(&mut push)?;
         }
         push(0)?;
         CStr::from_bytes_until_nul(buffer).ok()

@@ -13,8 +13,8 @@ use crate::open::OpenFiles;
 use crate::{Listed, Result, inode};
 
 /// What can be read without any wait. For anything else, its methods give `None`.
-pub struct AtHand<'a> {
-    peek: Peek<'a>,
+pub struct AtHand<'a, 'b> {
+    peek: &'a mut Peek<'b>,
     open: &'a OpenFiles,
 }
 
@@ -24,24 +24,33 @@ impl Inodes {
         self.context.mount.keep_replica(replica);
     }
 
-    /// Lets `fill` copy what `party` may know into the replica, whose other methods must wait for it.
-    pub fn fill_replica(&self, party: Party, fill: impl FnOnce(AtHand<'_>)) {
-        if self.context.mount.has_revived() {
-            self.context.update_losses();
+    /// Lets `fill` copy what `party` may know into the replica. It is called again after it has [lacked a block](AtHand::lacks_block).
+    pub async fn fill_replica(&self, party: Party, mut fill: impl FnMut(AtHand<'_, '_>)) {
+        let context = &self.context;
+        if context.mount.has_revived() {
+            context.update_losses();
         }
-        self.context.mount.peek(party, |peek| fill(AtHand { peek, open: &self.context.open }));
+        context.mount.peek(party, |peek| fill(AtHand { peek, open: &context.open })).await;
     }
 }
 
-impl AtHand<'_> {
+impl AtHand<'_, '_> {
+    /// Whether something that was asked for has lacked only a block of the index.
+    pub fn lacks_block(&self) -> bool {
+        self.peek.lacks_block()
+    }
+
     /// Until when the replica may be believed.
     pub fn valid_until(&self) -> Moment {
         self.peek.valid_until
     }
 
-    /// Says that nobody has asked for what is read from now on, so its leases are not worth keeping from other mounts.
-    pub fn begin_guessing(&mut self) {
+    /// Nobody has asked for what `read` reads, so no block is loaded for it, and its leases are not worth keeping from other mounts.
+    pub fn guess<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> T {
         self.peek.is_use = false;
+        let found = read(self);
+        self.peek.is_use = true;
+        found
     }
 
     /// The attributes of a directory that has not been removed, but for its times and its link count.
@@ -49,13 +58,19 @@ impl AtHand<'_> {
         self.peek.read(|transaction| inode::load_directory(transaction, ino))
     }
 
-    /// What `stat` shows of `ino`, unless it is an open file. Writes to one change no key, and a real `stat` of
+    /// Whether the replica may show the attributes of `file`, which must not be open. Writes to one change no key, and a real `stat` of
     /// one also brings the kernel's copy up to date. Nor may one that lacks writes be shown to whoever made them.
+    ///
+    /// A file can be opened during a fill, so the replica's other methods must wait from this call until the copy is made.
+    pub fn is_plain(&self, file: Ino) -> bool {
+        self.open.file(file).is_none() && !self.open.losses.is_incomplete(file)
+    }
+
+    /// What `stat` shows of `ino`, if that is a directory or [plain](Self::is_plain).
     pub fn stat(&mut self, ino: Ino) -> Option<Attributes> {
         let mut attributes = self.peek.read(|transaction| inode::load(transaction, ino))?;
         if attributes.kind != Kind::Directory {
-            let is_plain = self.open.file(ino).is_none() && !self.open.losses.is_incomplete(ino);
-            return is_plain.then_some(attributes);
+            return Some(attributes);
         }
         self.peek.read(|transaction| {
             // A directory's times take no lease, but they travel in the same batches as its names.

@@ -1,10 +1,14 @@
-//! What a miss adds to a table: the name that was missed, and if that is cheap, all of its directory.
+//! What a miss adds to a table: each name on the rest of its path, and if that is cheap, all of their directories.
+//!
+//! The mount's keys cannot change during a fill. So they are read before the table is locked, and several threads' misses are served side by side.
 
-use tarn_format::{Entry, Ino, Kind};
+use parking_lot::MappedMutexGuard;
+use tarn_format::{Attributes, Entry, Ino, Kind};
 use tarn_fs::{AtHand, Listed, Stat};
 use tarn_table::{Inode, Name};
 
-use super::published::Published;
+use super::audience::Audience;
+use super::published::{Debt, Published};
 use crate::caller::{READ, SEARCH};
 use crate::kernel_attributes::{attr, type_bits};
 
@@ -16,112 +20,162 @@ const NAMES: std::ops::RangeInclusive<usize> = 512..=4096;
 const NAMES_PER_MISS: usize = 16;
 const ANCESTORS_MAX: usize = 128;
 
-struct Filling<'a, 'b> {
-    table: &'a mut Published,
-    at_hand: AtHand<'b>,
+/// Locks the table, unless that has gone. Another thread may have cleared it since the last time.
+type Lock<'a> = &'a (dyn Fn() -> Option<MappedMutexGuard<'a, Published>> + Sync);
+
+/// One miss, and how far it has been served.
+pub(super) struct Filling<'a> {
+    lock: Lock<'a>,
+    audience: &'a Audience,
     directory: Ino,
+    /// The names that lead on from there. If there are none, only the directory itself is wanted.
+    path: &'a [u8],
 }
 
-/// Publishes as much as it can of `directory`, and of `name` in it unless that is empty.
-pub(super) fn publish(
-    table: &mut Published,
-    at_hand: AtHand<'_>,
-    directory: Ino,
-    name: &[u8],
-) -> Option<()> {
-    table.believe_until(at_hand.valid_until());
-    let mut filling = Filling { table, at_hand, directory };
-    filling.reach()?;
-    if name.is_empty() || !filling.table.inode(directory).is(Inode::SEARCHABLE) {
-        filling.add_inode(Entry { ino: directory, kind: Kind::Directory })?;
-    }
-    // Names are voided by way of their directory's record.
-    filling.table.inode(directory).is(Inode::SEARCHABLE).then_some(())?;
-    let entry = filling.at_hand.entry(directory, name)?;
-    filling.add_name(name, entry)?;
-    filling.table.inode(directory).is(Inode::READABLE).then(|| filling.add_listing())?
+/// What has been read of an inode.
+struct Finding {
+    entry: Entry,
+    /// Its attributes, and which facts those make known.
+    shown: Option<(Attributes, u64)>,
 }
 
 /// Each step gives `None` if no more can be done, as when the table has been cleared for want of room.
-impl Filling<'_, '_> {
+impl<'a> Filling<'a> {
+    pub(super) fn new(
+        lock: Lock<'a>,
+        audience: &'a Audience,
+        directory: Ino,
+        path: &'a [u8],
+    ) -> Self {
+        Self { lock, audience, directory, path }
+    }
+
+    /// Publishes as much as it can. If that ends for lack of a block, the next call takes up from there.
+    pub(super) fn go_on(&mut self, mut at_hand: AtHand<'_, '_>) {
+        // Each later directory is found by a name in one that the audience may search.
+        if self.reach(&mut at_hand).is_none() {
+            return;
+        }
+        for _ in 0..ANCESTORS_MAX {
+            let mut names = self.path.splitn(2, |byte| *byte == b'/');
+            let (name, rest) = (names.next().unwrap_or_default(), names.next().unwrap_or_default());
+            match self.publish(&mut at_hand, name) {
+                Some(Entry { ino, kind: Kind::Directory }) if !rest.is_empty() => {
+                    (self.directory, self.path) = (ino, rest);
+                }
+                _ => return,
+            }
+        }
+    }
+
     /// Checks that the audience could get into the directory from its root. A program may name any inode.
-    fn reach(&mut self) -> Option<()> {
-        let audience = &self.table.audience;
-        let is_known = |at_hand: &mut AtHand<'_>, ino: Ino| {
-            let still_leads = |(parent, name): &(Ino, Vec<u8>)| {
-                at_hand.entry(*parent, name).flatten().is_some_and(|entry| entry.ino == ino)
+    fn reach(&self, at_hand: &mut AtHand<'_, '_>) -> Option<()> {
+        let audience = self.audience;
+        let is_known = |at_hand: &mut AtHand<'_, '_>, ino: Ino| {
+            let way = || (self.lock)()?.ways.get(&ino).cloned();
+            let still_leads = |(parent, name): (Ino, Vec<u8>)| {
+                at_hand.entry(parent, &name).flatten().is_some_and(|entry| entry.ino == ino)
             };
-            ino == audience.root || self.table.ways.get(&ino).is_some_and(still_leads)
+            ino == audience.root || way().is_some_and(still_leads)
         };
         // A mount point's inode is not known for sure, so where there is any, only names show the way.
-        let is_uncovered =
-            audience.covered.is_empty() || is_known(&mut self.at_hand, self.directory);
-        let (mut ino, mut is_way_known) = (is_uncovered.then_some(self.directory)?, true);
+        let is_uncovered = audience.covered.is_empty() || is_known(at_hand, self.directory);
+        let (mut ino, mut below) = (is_uncovered.then_some(self.directory)?, None);
         for _ in 0..ANCESTORS_MAX {
+            let attributes = at_hand.directory(ino).filter(|it| audience.may(SEARCH, ino, it))?;
             // A name that the audience has never given is a secret, unless its directory can be listed.
-            let leads_on = |it: &_| {
-                audience.may(SEARCH, ino, it) && (is_way_known || audience.may(READ, ino, it))
-            };
-            let attributes = self.at_hand.directory(ino).filter(leads_on)?;
-            is_way_known = is_known(&mut self.at_hand, ino);
-            if ino == audience.root {
-                return Some(());
+            let leads_on = audience.may(READ, ino, &attributes)
+                || below.is_none_or(|below| is_known(at_hand, below));
+            if !leads_on || ino == audience.root {
+                return leads_on.then_some(());
             }
-            ino = (ino != Ino::ROOT).then_some(attributes.parent)?;
+            (below, ino) = (Some(ino), (ino != Ino::ROOT).then_some(attributes.parent)?);
         }
         None
     }
 
-    fn add_listing(&mut self) -> Option<()> {
-        let debt = self.table.debts.entry(self.directory).or_default();
-        debt.names = debt.names.saturating_sub(NAMES_PER_MISS);
-        let limit =
-            (debt.names == 0).then(|| (2 * debt.size).clamp(*NAMES.start(), *NAMES.end()))?;
-        self.at_hand.begin_guessing();
-        let listing = self.at_hand.list(self.directory, limit);
-        // A try that fails may have read as much.
-        debt.size = listing.as_ref().map_or(debt.size, Vec::len);
-        debt.names = debt.size;
-        for Listed { name, ino, kind } in listing.filter(|names| names.len() < limit)? {
-            self.add_name(&name, Some(Entry { ino, kind }))?;
+    /// Publishes the directory, and `name` in it unless that is empty. Returns what the audience finds by that name.
+    fn publish(&self, at_hand: &mut AtHand<'_, '_>, name: &[u8]) -> Option<Entry> {
+        let (directory, is_name) = (self.directory, !matches!(name, b"" | b"." | b".."));
+        let is_published = is_name && (self.lock)()?.inode(directory).is(Inode::SEARCHABLE);
+        let own = Entry { ino: directory, kind: Kind::Directory };
+        let own = (!is_published).then(|| find(at_hand, own));
+        let entry = is_name.then(|| at_hand.entry(directory, name)).flatten();
+        let found = entry.map(|entry| entry.map(|entry| find(at_hand, entry)));
+        if at_hand.lacks_block() {
+            return None;
         }
-        let known = self.table.inode(self.directory);
-        self.table.set_inode(self.directory, Inode { facts: known.facts | Inode::LISTED, ..known })
+        let limit = {
+            let mut table = (self.lock)()?;
+            table.believe_until(at_hand.valid_until());
+            own.map_or(Some(()), |own| self.add_inode(&mut table, at_hand, own))?;
+            // Names are voided by way of their directory's record.
+            let known = Some(table.inode(directory)).filter(|it| it.is(Inode::SEARCHABLE))?;
+            self.add_name(&mut table, at_hand, name, found?)?;
+            known.is(Inode::READABLE).then(|| table.debts.entry(directory).or_default().pay())
+        };
+        if let Some(limit) = limit.flatten() {
+            at_hand.guess(|at_hand| self.add_listing(at_hand, limit));
+        }
+        entry?.filter(|_| !self.audience.covered.may_hide(name))
     }
 
-    fn add_name(&mut self, name: &[u8], entry: Option<Entry>) -> Option<()> {
-        let (ino, kind) = match entry {
-            _ if self.table.audience.covered.may_hide(name) => (0, Name::UNKNOWN),
-            Some(entry) => {
-                if entry.kind == Kind::Directory {
-                    self.table.ways.insert(entry.ino, (self.directory, name.to_vec()));
+    fn add_listing(&self, at_hand: &mut AtHand<'_, '_>, limit: usize) -> Option<()> {
+        let listing = at_hand.list(self.directory, limit);
+        let size = listing.as_ref().map(Vec::len);
+        let find = |Listed { name, ino, kind }| (name, find(at_hand, Entry { ino, kind }));
+        let whole = listing.filter(|names| names.len() < limit);
+        let findings = whole.map(|names| Vec::from_iter(names.into_iter().map(find)));
+
+        let mut table = (self.lock)()?;
+        let debt = table.debts.entry(self.directory).or_default();
+        // A try that fails may have read as much.
+        debt.size = size.unwrap_or(debt.size);
+        debt.names = debt.size;
+        let known = Some(table.inode(self.directory)).filter(|it| it.is(Inode::READABLE))?;
+        for (name, found) in findings? {
+            self.add_name(&mut table, at_hand, &name, Some(found))?;
+        }
+        table.set_inode(self.directory, Inode { facts: known.facts | Inode::LISTED, ..known })
+    }
+
+    fn add_name(
+        &self,
+        table: &mut Published,
+        at_hand: &AtHand<'_, '_>,
+        name: &[u8],
+        found: Option<Finding>,
+    ) -> Option<()> {
+        let (ino, kind) = match found {
+            _ if self.audience.covered.may_hide(name) => (0, Name::UNKNOWN),
+            Some(found @ Finding { entry: Entry { ino, kind }, .. }) => {
+                if kind == Kind::Directory {
+                    table.ways.insert(ino, (self.directory, name.to_vec()));
                 }
-                self.add_inode(entry).map(|()| (entry.ino.0, type_bits(entry.kind).into()))?
+                self.add_inode(table, at_hand, found).map(|()| (ino.0, type_bits(kind).into()))?
             }
             None => (0, Name::ABSENT),
         };
-        let edition = self.table.inode(self.directory).edition;
-        self.table.set_name(self.directory, name, Name { edition, ino, kind })
+        let edition = table.inode(self.directory).edition;
+        table.set_name(self.directory, name, Name { edition, ino, kind })
     }
 
-    fn add_inode(&mut self, Entry { ino, kind }: Entry) -> Option<()> {
-        let known = self.table.inode(ino);
-        if known.is(Inode::WHOLE) {
-            return Some(());
-        }
-        let whole = self.at_hand.stat(ino).map(|attributes| (attributes, Inode::WHOLE));
-        let Some((attributes, mut facts)) =
-            whole.or_else(|| Some((self.at_hand.directory(ino)?, 0)))
-        else {
-            return Some(());
-        };
+    fn add_inode(
+        &self,
+        table: &mut Published,
+        at_hand: &AtHand<'_, '_>,
+        Finding { entry: Entry { ino, kind }, shown }: Finding,
+    ) -> Option<()> {
+        let known = table.inode(ino);
+        let is_new = !known.is(Inode::WHOLE) && (kind == Kind::Directory || at_hand.is_plain(ino));
+        let Some((attributes, mut facts)) = shown.filter(|_| is_new) else { return Some(()) };
         for (access, fact) in [(SEARCH, Inode::SEARCHABLE), (READ, Inode::READABLE)] {
-            if kind == Kind::Directory && self.table.audience.may(access, ino, &attributes) {
+            if kind == Kind::Directory && self.audience.may(access, ino, &attributes) {
                 facts |= fact;
             }
         }
         let (parent, shown) = (attributes.parent.0, attr(&Stat { ino, attributes }));
-        let [uid, gid] = self.table.audience.view_of([shown.uid, shown.gid]);
+        let [uid, gid] = self.audience.view_of([shown.uid, shown.gid]);
         let times = [
             (shown.atime, shown.atimensec),
             (shown.mtime, shown.mtimensec),
@@ -138,6 +192,19 @@ impl Filling<'_, '_> {
             blocks: shown.blocks,
             times: times.map(|(seconds, nanoseconds)| [seconds as i64, nanoseconds.into()]),
         };
-        self.table.set_inode(ino, Inode { facts: known.facts | facts, parent, stat, ..known })
+        table.set_inode(ino, Inode { facts: known.facts | facts, parent, stat, ..known })
     }
+}
+
+impl Debt {
+    /// Counts a miss. Returns how many names may be listed, if the last listing has been paid for.
+    fn pay(&mut self) -> Option<usize> {
+        self.names = self.names.saturating_sub(NAMES_PER_MISS);
+        (self.names == 0).then(|| (2 * self.size).clamp(*NAMES.start(), *NAMES.end()))
+    }
+}
+
+fn find(at_hand: &mut AtHand<'_, '_>, entry: Entry) -> Finding {
+    let whole = at_hand.stat(entry.ino).map(|attributes| (attributes, Inode::WHOLE));
+    Finding { entry, shown: whole.or_else(|| Some((at_hand.directory(entry.ino)?, 0))) }
 }

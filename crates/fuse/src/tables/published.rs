@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 use tarn_format::{Ino, Key, KeyRange, Part};
@@ -15,7 +16,7 @@ use zerocopy::IntoBytes;
 use super::audience::Audience;
 
 pub(super) struct Published {
-    pub(super) audience: Audience,
+    pub(super) audience: Arc<Audience>,
     pub(super) is_in_use: bool,
     pub(super) debts: BTreeMap<Ino, Debt>,
     /// The parent and the name under which each directory was last published.
@@ -52,7 +53,7 @@ impl Published {
         let identity = Identity { device, root: audience.root.0, secret };
         let writer = Writer::new(Table(words.try_into().expect("that is its size")), identity);
         let (debts, ways, shown) = Default::default();
-        Ok(Self { audience, is_in_use: true, debts, ways, shown, writer, memory })
+        Ok(Self { audience: audience.into(), is_in_use: true, debts, ways, shown, writer, memory })
     }
 
     pub(super) fn path(&self) -> &Path {

@@ -2,6 +2,7 @@
 
 mod confinement;
 mod freshness;
+mod misses;
 mod programs;
 
 use std::fs;
