@@ -190,6 +190,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What do three million files cost?](large-volumes.md) | The kernel forgets inodes, a crash is weighed and not compacted for, and commands keep their notes in a file. |
 | [What do 30,000 forks a minute cost?](many-forks.md) | Six round trips each, and 8 to 13 reads under the template's prefix. |
 | [How does a fork start in two round trips?](forks-that-mount.md) | Its mount starts on a head in memory, and its writes wait for the other four. |
+| [What does a packed worker spend on Tarn?](packed-beside-disks.md) | As much again as on a disk, mostly for requests. Fetching is 4%. Hundreds of busy mounts for each core swamp it. |
 | [What does one full machine do?](full-workers.md) | 6,000 starts a minute in 0.3 s each. Packed rounds still miss, for want of processor time. |
 | [How do the forks on a worker share their template?](shared-templates.md) | In the disk cache, under names that no tenant can forge, and by taking turns. |
 | [How do forks share objects safely?](forks.md) | Each pins its parent and then looks again, and a snapshot is a fork with a name. |
