@@ -10,8 +10,8 @@ Two ways to have the reply discarded were reproduced, each with a caller that ge
 - On a cached mount, another mount makes a name in the root before the caller has taken its reply. That failed in 3 runs of 3, and the same held on a plain mount. The measurement had cached mounts, so this is probably what it met. Its logs were not kept.
 - On any mount, root changes the directory's times, mode or owner meanwhile. The daemon then has other replies discarded, to keep [its stamp](../../crates/mirror/src/mirror/stamps.rs). That outlived `--cached`.
 
-**Fix.** The root's first attributes count as a change. So the first request for them waits until a call of the daemon's own has seen the kernel take them.
+**Fix.** A change to the root is now the only thing that has its replies discarded. Before the first one, the daemon has the kernel take the root's attributes, by a call of its own. If it can get no thread for that, it goes on without.
 
-**Cost.** One call on another thread, once for each mount.
+**What failed.** At first the root's first attributes counted as a change, so that any first request waited for such a call. On a machine that had no thread to give, a new mount then gave `ESTALE` for everything, which two tests of `thread_shortage` showed.
 
 **Test.** `first-visitor-is-refused-the-root`, which failed in 5 runs of 5.

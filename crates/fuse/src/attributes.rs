@@ -6,6 +6,7 @@ mod xattrs;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tarn_format::Kind;
 use tarn_fs::{AttributeChanges, Errno, Filesystem, Handle, Result, SetTime, Stat, boxed};
@@ -14,7 +15,7 @@ use tarn_linux::dentry::NodeId;
 use tarn_linux::notifier::Notifier;
 use tarn_linux::own_calls::OwnCalls;
 use tarn_linux::threads::Thread;
-use tarn_mirror::{Access, Nodes, Receipt, Unconditional};
+use tarn_mirror::{Access, Driver, Nodes, Receipt, Unconditional};
 
 pub(crate) use self::xattrs::Xattrs;
 use crate::caller::Caller;
@@ -34,6 +35,8 @@ pub(crate) struct InodeAttributes {
     namespace: Arc<Namespace>,
     replay: Arc<Replay>,
     files: Arc<OpenFiles>,
+    /// Whether the kernel may still have the mode 0 with which it makes a mount's root.
+    is_root_blank: AtomicBool,
 }
 
 impl InodeAttributes {
@@ -51,6 +54,7 @@ impl InodeAttributes {
             namespace: namespace.clone(),
             replay: replay.clone(),
             files: cache.files.clone(),
+            is_root_blank: AtomicBool::new(true),
         }
     }
 
@@ -197,6 +201,10 @@ impl InodeAttributes {
         self.nodes.accept(node, Receipt::Lock(node));
         if !is_own {
             self.nodes.accept(node, Receipt::Naming);
+        }
+        if node == NodeId::ROOT && !is_own && self.is_root_blank.swap(false, Ordering::Relaxed) {
+            // Other replies are voided while this one is on its way, and their callers are checked by what the kernel has.
+            boxed(|| self.cache.mirror.driver.refresh(node, Some(thread))).await;
         }
         let (is_empty, is_truncation) = (changes.is_empty(), changes.size.is_some());
         // These can commit the file.

@@ -79,10 +79,7 @@ impl Nodes {
             order,
             observer,
         };
-        let mut root = nodes.entry(NodeId::ROOT, Ino::ROOT);
-        // No reply has made the kernel's copy of it. That has mode 0, until one is seen to have been taken.
-        (root.lookups, root.copy.changes) = (1, 1);
-        drop(root);
+        nodes.entry(NodeId::ROOT, Ino::ROOT).lookups = 1;
         nodes.directories.lock().main.estate = nodes.settings.estate.clone();
         nodes
     }

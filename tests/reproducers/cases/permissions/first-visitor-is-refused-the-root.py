@@ -1,4 +1,4 @@
-"""An ordinary user can enter the root of a new mount, also if the kernel discards the first attributes that it is sent.
+"""An ordinary user can enter the root of a new mount, also while root is changing that directory.
 
 The kernel begins with mode 0 there. The daemon has it discard a reply while a change to the same inode is on its way back, so here
 root sets the directory's times, and gets no processor on which to return.
