@@ -944,3 +944,25 @@ e47d27c6 had 18 cases in `cases/cached`, and 32 more came before [the option was
 | `cached-mount-answers-warm-calls-by-itself`, `cached-option-passes-through-fstab-and-the-agent`, `cached-listing-behind-a-rename-outwaits-deadline` | **Justified**, and not run. The first two test the option, and the third only repeats a plain case. |
 
 Six of the later cases were run on plain mounts too, and held. The other deleted ones were judged by their descriptions alone.
+
+## The cases of the mended losses and limits
+
+A second reader compared each with its form in e8bb45e8. The old forms of the first seven were also run on 382928d9, once each, and held.
+
+| Change | Verdict |
+| --- | --- |
+| `earlier-readers-unlock-publishes-half-a-rewrite` | **Stricter.** The old scene is the first of four, and two more demand that the end of the rewriter's own lock still commits. |
+| `earlier-store-to-a-mapping-spoils-another-mounts-later-save` | **Stricter.** The old scene is one of eight, and both mounts must read the saved bytes. Its control is gone. |
+| `childs-read-into-an-inherited-mapping-is-lost` | **Stricter**, by two kinds of orphan. It takes `EIO` for an answer, as it did. Its control is gone. |
+| `forked-childs-read-into-mapping-lost` was deleted (0d1a89b7) | **Justified.** It was the case above, but for an `msync` before the `fsync`. |
+| `stopped-mount-saves-stores-to-an-old-mapping` | **Stricter.** A store from before the child's exit must also be saved. |
+| `fanotify-tells-of-a-runs-close` | **Stricter.** It has three kinds of mark, and one that is older than the run. |
+| `other-mounts-utime-publishes-half-a-rewrite` | **Stricter.** It calls `utime` itself in place of `touch -d`, and also checks the times. |
+| `append-in-gvisor-overwrites-a-closed-record` | **Stricter.** The sandbox's own records are counted too. |
+| `large-writes-exceed-a-cap-on-requests`, `files-under-a-mebibyte-fail-their-closes-on-full-links` | **The same**, but for their text. The second is now among the long cases. |
+| `many-written-open-files-exhaust-memory` | **The same**, but for its text. It always allowed a refusal, and that is how it holds now. It would also pass a refusal that came far too early, or with the wrong error. |
+| `a_small_chunk_comes_from_its_author_without_the_strangers_around_it` (4b53e708) | **Required by the change, and as strict.** It demanded over 500 kB of neighbours, and now exactly 128 KiB. Its other checks are as they were. |
+| The sabotage `run-tables` (382928d9) | **The same sabotage**, at the line that has moved. From reading alone. |
+| The simulator's `judge/debts.rs` (f13f2990) | **Only a comment** changed. |
+
+The changes to renames' turns and to prepared leases changed no test.
