@@ -266,4 +266,12 @@ without "a preview passes no earlier batch" a_follower_ends_with_the_true_names 
     coordination 's/sequence > \*last + 1 ||/false \&\& sequence > *last + 1 ||/'
 without "a steward that stands aside still renews its write lease" the_only_writer_outlasts \
     coordination 's/&& self.now < self.renewal.renewed_at() + timing::LEASE//'
+without "an index is dated only if no lane was further" no_fork_has_a_later_fsync \
+    coordination 's/check.lanes.is_empty() && check.batches_left == 0/check.batches_left == 0/'
+without "a reader takes only lanes that have stood still" no_fork_has_a_later_fsync \
+    upkeep 's/if moving.is_empty() || moved.len() == 1 {/if true {/'
+without "an heir gets its keeper's copies" an_upgrade_keeps_the_copies \
+    coordination 's/it.0 == state.generation)/it.0 > state.generation)/'
+without "the deputy is on another machine" no_change_returns_with_its_copy \
+    coordination 's/let needs_distant = self.has_distant_writer();/let needs_distant = false;/'
 exit $missed
