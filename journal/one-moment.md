@@ -47,6 +47,15 @@ It reads the lanes and lists them again. They are a moment if none has moved, or
 - A busy volume has fewer points. An undated index also breaks the record of changed inodes, so `tarn diff` compares runs across it.
 - With history off, a volume has no point while its index is undated.
 
+Six mounts on three cores of a busy machine closed small files in a row, and six forks were made each way. Each row is one run, so the figures are rough.
+
+| Store | Closes a second | Build | Fork with a route, s | With none, s | p99 of closes, ms |
+| --- | --- | --- | --- | --- | --- |
+| 20 to 80 ms | 230, in the shared lane | Before | 0.4 to 0.6 | 1.3 to 5.4 | 116 |
+| | 236 | After | 0.4 to 0.6 | 0.8 to 0.9 | 113 |
+| | 38, in their own lanes | Before | 0.4 to 0.5 | 0.8 to 1.0 | 87 |
+| | 38 | After | 0.4 to 0.5 | 2.8 to 3.9 | 87 |
+
 ## What is left
 
 A mount of 0.2.0 cannot be asked, and its steward asks nobody. To look in the store for such mounts would leave a busy one's volume with no points, so they are left out.

@@ -32,10 +32,11 @@ A sixth follows from the same rule: two mounts on one machine that stall togethe
 - While the only other machine is stalled, the changes of the steward's machine wait for the store, until that mount is suspended.
 - When the last distant writer leaves a volume that is in use, the head is swapped at once, and not within 0.6 s.
 
-`tarn gc` still does not wait. It uses no key, and the simulator's lone mount comes back whole after one.
 
 ## What is left
 
+- **A command does not wait** (`collection-lets-a-newcomer-lapse-a-stalled-lone-mount`). We had guessed that this does no harm, since it uses no key, and the simulator's lone mount does come back whole after a collection. A tester then had a newcomer follow the command, and find no steward to wait for.
+  The head does not say that a suspended mount had no keeper, and to wait for every one would slow a resume after any stall. Commands could wait, but `tarn expel` must not, and others suspend a stalled mount by design. Neither way was built.
 - A lone machine that is cut off cannot be told from one that has vanished.
 - A steward that stalls within one swap of the last distant writer's leaving is not waited for. Nor is one that stalls while it registers the newcomer. Both were read, and not run.
 - A daemon that is killed leaves no copies, so a stall of their maker just then is a second fault.

@@ -18,8 +18,10 @@ use crate::{Fault, Plan, workload};
 
 #[test]
 fn no_fork_has_a_later_fsync_without_an_earlier_one() {
-    for seed in seeds("TARN_MOMENT_SEEDS", 0..24) {
-        let plan = Plan { network_delay_max_ms: [0, 2, 20][seed as usize % 3], ..Plan::calm() };
+    for seed in seeds("TARN_MOMENT_SEEDS", 0..36) {
+        let mut plan = Plan { network_delay_max_ms: [0, 2, 20][seed as usize % 3], ..Plan::calm() };
+        // Whole turns of the job then fit between the listings of two lanes.
+        plan.service.slow = if seed >= 12 { 0.1 } else { 0.0 };
         let outcome = simulate(&plan, seed, async |world| {
             let (clients, family, dice) = (mounts(world, 4).await, Family::new(world), &world.dice);
             let mut directories = Vec::new();
