@@ -44,6 +44,11 @@ impl Forked {
         unsafe { libc::_exit(outcome.is_err().into()) }
     }
 
+    /// Its process id.
+    pub fn id(&self) -> i32 {
+        self.pid.as_raw_nonzero().get()
+    }
+
     /// The next line of its output, or `None` once it has ended.
     pub fn line(&mut self) -> Option<String> {
         (&mut self.output).lines().next().map(Result::unwrap)

@@ -27,6 +27,8 @@ const SHARED: &str = "shared";
 /// These pauses only keep the test from using whole cores for its onlookers.
 const PAUSE: Duration = Duration::from_millis(25);
 const LONG_PAUSE: Duration = Duration::from_millis(500);
+/// An attack that takes this long is described, in case the test is ended for its time.
+const SUSPICION: Duration = Duration::from_secs(300);
 
 /// The name and the bytes of each file that a bystander was told is safe.
 type Saved = Vec<(String, Vec<u8>)>;
@@ -121,11 +123,17 @@ impl Siege<'_> {
                     self.collect_garbage();
                 }
             });
+            let ((describing, described), id) = (mpsc::channel::<()>(), attacker.id());
+            scope.spawn(move || {
+                while described.recv_timeout(SUSPICION) == Err(RecvTimeoutError::Timeout) {
+                    self.describe_attacker(id);
+                }
+            });
             if attacker.line().is_none() {
                 self.fail("the attacker met a wrong answer, or an improper error".into());
             }
             note("the attack is at its height");
-            drop(attacking);
+            drop((attacking, describing));
             collector.join().unwrap();
             self.carry_on();
             if !self.has_ended() {
@@ -140,6 +148,15 @@ impl Siege<'_> {
             panic!("{harm}");
         }
         saved
+    }
+
+    /// Says where each of its threads is waiting in the kernel.
+    fn describe_attacker(&self, id: i32) {
+        eprintln!("The attack goes on, after {:?} rounds and {:?}.", self.rounds, self.harm.get());
+        for thread in fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten() {
+            let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            eprintln!("{:?}: {}{}", thread.file_name(), read("syscall"), read("stack"));
+        }
     }
 
     /// Collects garbage, and then waits until each bystander has worked a whole round.
