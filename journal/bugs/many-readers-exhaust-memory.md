@@ -10,4 +10,7 @@
 
 **Cost.** One user has at most 85 to 128 reads of 1 MiB under way, or about 250 small ones of large files. The rest wait, even if their bytes are cached.
 
+**That was not enough.** On two or three cores the daemon still reached 2 GiB, as an independent hunt through e47d27c6 found. A read gave its room back once it had its bytes, and kept those while it waited for a look at its caller, and then for a thread to send its reply.
+So a `read` of over 16 KiB now also counts against 128 MiB for its user, until the kernel has the reply (`fuse/src/files/read/replies.rs`). The peak on three cores fell from over 2,048 MiB to 227. We did not measure which of the two waits held more.
+
 **Test.** `many-readers-exhaust-memory`, and `waiting-reads-keep-little-in-memory`.

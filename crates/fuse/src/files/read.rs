@@ -4,6 +4,7 @@ mod calls;
 mod foreign_buffers;
 mod mapped_buffers;
 mod paged_files;
+mod replies;
 mod room;
 mod starting_over;
 
@@ -27,6 +28,7 @@ use self::calls::{
 use self::foreign_buffers::ForeignBuffers;
 use self::mapped_buffers::{MappedBuffers, Store};
 use self::paged_files::PagedFiles;
+use self::replies::ReplyRoom;
 use self::room::RoomMaker;
 use super::logs::Logs;
 use crate::kernel_cache::KernelCache;
@@ -66,6 +68,7 @@ pub(crate) struct Reads {
     foreign_buffers: Arc<ForeignBuffers>,
     paged_files: PagedFiles,
     room: RoomMaker,
+    reply_room: ReplyRoom,
     lmdb: Lmdb,
 }
 
@@ -84,6 +87,7 @@ impl Reads {
             foreign_buffers: ForeignBuffers::new(cache),
             paged_files: PagedFiles::new(cache),
             room: RoomMaker::new(cache),
+            reply_room: ReplyRoom::default(),
             lmdb: Lmdb::new(cache),
         }
     }
@@ -104,6 +108,7 @@ impl Reads {
             self.files.get(handle).map(|file| (file.ino, file.access, file.bypass.clone()))?;
         if let Some(caller) = caller {
             let earlier = self.calls.take(caller);
+            let counted = self.reply_room.take(length).await;
             if offset == 0 {
                 self.lmdb.admit_start_read(handle, caller, length).await?;
             }
@@ -123,7 +128,7 @@ impl Reads {
             {
                 boxed(|| self.stage_store(store, &bytes)).await?;
             }
-            return Ok(bytes);
+            return Ok(counted(bytes));
         }
         let _holding = self.notifier.holding(ino);
         self.cache.note_pages_missing(ino, read.bytes());
