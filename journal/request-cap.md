@@ -33,5 +33,5 @@ No call failed. The checker's `capped` kept every promise through kills and paus
 
 ## What it does not do
 
-Waits are bounded, at 20 s for a save, 5 s for each MiB of a write and 0.5 s for the rest, since the kernel cannot interrupt them and may hold a lock meanwhile. So a tenant with enough threads can still exceed a low cap.
+Waits are bounded, at 20 s for a save, 5 s for the first MiB of a write and 0.5 s for the rest, since the kernel cannot interrupt them and may hold a lock meanwhile. So a tenant with enough threads can still exceed a low cap.
 [Longer waits were tried](bugs/large-writes-exceed-a-cap-on-requests.md). A debt beyond five minutes is forgiven, and so is any debt when the last mount leaves.

@@ -20,4 +20,6 @@ The 32 threads then made 5.3 requests a second.
 
 **Cost.** A waiting write has its file's lock in the kernel, so a `chmod` of that very file took 8.3 s. One through another mount took 0.1 s. Enough threads still exceed the cap, as with saves.
 
+At first every piece of a call waited so. A tester pointed out that one `write` of 32 MiB then held its file for 160 s, and a rename behind it held the directory. Now only a call's first piece does, so calls of many MiB still exceed the cap.
+
 **Test.** `large-writes-exceed-a-cap-on-requests`, which is a long one.

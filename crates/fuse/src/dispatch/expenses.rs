@@ -25,7 +25,12 @@ pub(super) fn pause_for_cap(
         Lookup | Stat | Xattr | Lock | Release => return None,
     };
     let file = Ino(heading.subject().0);
-    let pause = filesystem.quotas.pause_for_cap(expense, file)?;
+    let mut pause = filesystem.quotas.pause_for_cap(expense, file)?;
+    // A call keeps its file locked in the kernel, so only the first of its pieces waits for long.
+    let is_sequel = || files.write_calls(file).is_some_and(|it| it.awaits_sequel());
+    if matches!(expense, Expense::Write(_)) && is_sequel() {
+        pause = filesystem.quotas.pause_for_cap(Expense::Work, file)?;
+    }
     let closed = heading.handle.filter(|_| heading.effect == Effect::Closes);
     let is_only_read = closed.is_some_and(|it| files.get(it).is_ok_and(|it| !it.access.writes));
     (!is_only_read).then_some(pause)
