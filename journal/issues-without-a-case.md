@@ -25,7 +25,6 @@ Nobody has seen these happen:
 - [An earlier check](promise-checks.md#every-profile-and-scenario-just-before-7bab061e) saw an inotify event that never came, a `tarn destroy` that took killed mounts for live ones, and errors on healthy mounts of an overloaded machine.
 - [A cached mount](cached-mounts.md) hung as a whole in 1 of 12 runs of a race with watches. The likely cause was mended, and 56 runs then held.
 - In three scenes of [an attack](attacks/rejoins-and-merges.md#held), a shell that entered a cut-off mount with read-only keys and ran `cat` had not ended after 100 s.
-- `many-readers-exhaust-memory` once took a daemon to 2 GiB on crowded cores, after [its fix](bugs/many-readers-exhaust-memory.md). The case is still required to hold.
 
 ## Seen by one check only
 
