@@ -27,29 +27,31 @@ impl Names {
     }
 
     /// Takes the leases for making `name` or, if it `is_taken` away, for moving or removing it. It changes nothing.
+    /// Returns whether the name exists, if it has found that out.
     ///
     /// Many callers that each asked for one hot name would only take it from each other's mounts. So one prepares a name
     /// at a time, and none a name that is to be replaced.
-    pub async fn prepare(&self, parent: Ino, name: &[u8], is_taken: bool) {
-        let Ok(key) = inode::entry_key(parent, name) else { return };
+    pub async fn prepare(&self, parent: Ino, name: &[u8], is_taken: bool) -> Option<bool> {
+        let key = inode::entry_key(parent, name).ok()?;
         if self.context.options.read_only || !self.preparing.0.lock().insert(key.clone()) {
-            return;
+            return None;
         }
         let _turn = Turn(&self.preparing, &key);
         let prepared = self.context.inspect(|transaction| {
             if !is_taken && transaction.glimpse::<Entry>(&key)?.is_some() {
-                return Ok(());
+                return Ok(true);
             }
             transaction.claim(&key);
-            if let Some(entry) = transaction.get::<Entry>(&key)?.filter(|_| is_taken) {
+            let entry = transaction.get::<Entry>(&key)?;
+            if let Some(entry) = entry.filter(|_| is_taken) {
                 transaction.claim(&Key::first_of(entry.ino));
                 if entry.kind == Kind::File {
                     marks::load(transaction, entry.ino)?;
                 }
             }
-            Ok(())
+            Ok(entry.is_some())
         });
         // The change itself meets whatever has gone wrong.
-        _ = prepared.await;
+        prepared.await.ok()
     }
 }

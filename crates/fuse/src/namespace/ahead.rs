@@ -48,7 +48,8 @@ impl Namespace {
     /// `thread` is in `call`, and is checking `directory` on its way.
     pub(crate) async fn prepare_change(&self, thread: Thread, call: SystemCall, directory: NodeId) {
         let paths = call.changed_paths();
-        if paths.is_empty() || !self.crowd.is_there() {
+        // An `open` checks its directory once more before its lookup, with the lock.
+        if paths.is_empty() || !self.crowd.is_there() || self.turns.is_taker(thread, directory) {
             return;
         }
         let read = move || {
@@ -56,18 +57,22 @@ impl Namespace {
         };
         let paths: Vec<_> = self.cache.looks().at(thread, read).await.unwrap_or_default();
         let own_name = self.nodes.dentry_of(directory).map(|dentry| dentry.name);
-        let (mut is_source, mut is_target) = (false, false);
+        let (ino, mut is_source, mut is_target) = (self.nodes.ino(directory), false, false);
         for (mut names, is_taken) in paths {
             if let Some(name) = names.pop()
                 && names.pop().is_none_or(|parent| Some(parent) == own_name)
             {
-                self.filesystem.names.prepare(self.nodes.ino(directory), &name, is_taken).await;
-                *(if is_taken { &mut is_source } else { &mut is_target }) = true;
+                let may_succeed =
+                    self.filesystem.names.prepare(ino, &name, is_taken).await == Some(is_taken);
+                match (call.renames(), is_taken) {
+                    (false, _) if may_succeed => self.turns.note_taker(thread, directory),
+                    (false, _) => {}
+                    (true, true) => is_source = may_succeed,
+                    (true, false) => is_target = true,
+                }
             }
         }
-        if !call.renames() && (is_source || is_target) {
-            self.turns.note_taker(directory);
-        } else if is_source {
+        if is_source {
             self.turns.note_source(thread, directory);
         } else if is_target {
             self.turns.await_turn(thread, directory).await;

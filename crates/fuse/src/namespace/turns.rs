@@ -37,10 +37,19 @@ struct Line {
     /// The directory in which each thread's rename has found its source.
     sources: HashMap<Thread, NodeId>,
     waiting: VecDeque<Waiter>,
-    /// The rename that has yet to send its request, and when it will be taken to have failed.
-    turn: Option<(Thread, Instant)>,
+    turn: Option<Turn>,
+    /// When a turn last ran out before its rename had its locks.
+    wasted_at: Option<Instant>,
     last_turn_at: Option<Instant>,
     slow_change_at: Option<Instant>,
+}
+
+/// A rename that has been let go, and has yet to send its request. Nothing tells if it fails in the kernel instead.
+struct Turn {
+    thread: Thread,
+    has_locks: bool,
+    /// When it was let go, or last came closer to its request.
+    moved_at: Instant,
 }
 
 struct Waiter {
@@ -52,8 +61,8 @@ struct Waiter {
 struct Lock {
     /// How many open requests hold it.
     holders: u32,
-    /// How many changes have gone on to take it, and have yet to send their requests.
-    takers: u32,
+    /// The threads that have gone on to take it, and have yet to send their requests.
+    takers: Vec<Thread>,
     /// Since when those have had nothing in their way.
     open_since: Instant,
 }
@@ -68,9 +77,10 @@ pub(crate) struct Hold<'a> {
 impl Turns {
     pub(super) fn hold(&self, thread: Thread, lock: NodeId) -> Hold<'_> {
         let (since, mut line) = (Instant::now(), self.line.lock());
-        line.turn.take_if(|(turn, _)| *turn == thread);
+        line.turn.take_if(|turn| turn.thread == thread);
         let Lock { holders, takers, .. } = line.lock(since, lock);
-        (*holders, *takers) = (*holders + 1, takers.saturating_sub(1));
+        *holders += 1;
+        takers.retain(|taker| *taker != thread);
         Hold { turns: self, lock, since }
     }
 
@@ -79,14 +89,20 @@ impl Turns {
         self.line.lock().locks.contains_key(&directory)
     }
 
-    /// A change is about to lock only `directory`. It needs no turn, since it holds nothing while it waits for that.
-    pub(super) fn note_taker(&self, directory: NodeId) {
+    /// `thread` is about to lock only `directory`. It needs no turn, since it holds nothing while it waits for that.
+    pub(super) fn note_taker(&self, thread: Thread, directory: NodeId) {
         let (now, mut line) = (Instant::now(), self.line.lock());
         let lock = line.lock(now, directory);
-        if lock.is_free(now) {
-            (lock.takers, lock.open_since) = (0, now);
+        if lock.is_free(now) || lock.takers.len() >= KNOWN_MAX {
+            lock.takers.clear();
+            lock.open_since = now;
         }
-        lock.takers += 1;
+        lock.takers.push(thread);
+    }
+
+    pub(super) fn is_taker(&self, thread: Thread, directory: NodeId) -> bool {
+        let (now, line) = (Instant::now(), self.line.lock());
+        line.locks.get(&directory).is_some_and(|it| !it.is_free(now) && it.takers.contains(&thread))
     }
 
     pub(super) fn note_source(&self, thread: Thread, directory: NodeId) {
@@ -97,12 +113,12 @@ impl Turns {
         sources.insert(thread, directory);
     }
 
-    /// A rename that looks a name up has its locks. Nothing tells if it then fails before its request.
+    /// A rename that looks a name up has its locks.
     pub(super) fn note_lookup(&self, thread: Thread) {
         if self.last_thread.load(Relaxed) == thread.0
-            && let Some((_, ends_at)) = self.line.lock().turn.as_mut().filter(|it| it.0 == thread)
+            && let Some(turn) = self.line.lock().turn.as_mut().filter(|it| it.thread == thread)
         {
-            *ends_at = Instant::now() + NEXT_REQUEST;
+            (turn.has_locks, turn.moved_at) = (true, Instant::now());
         }
     }
 
@@ -135,7 +151,10 @@ impl Line {
         target: NodeId,
     ) -> Option<oneshot::Receiver<()>> {
         let source = self.sources.remove(&thread).filter(|source| *source != target)?;
-        self.slow_change_at.filter(|at| now - *at < CROWD_MEMORY)?;
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| now - at < CROWD_MEMORY);
+        if !is_recent(self.slow_change_at) || is_recent(self.wasted_at) {
+            return None;
+        }
         let (go, turn) = oneshot::channel();
         self.waiting.push_back(Waiter { thread, directories: [source, target], go });
         self.advance(now);
@@ -146,28 +165,42 @@ impl Line {
         if self.locks.len() >= KNOWN_MAX {
             self.locks.retain(|_, lock| lock.holders > 0);
         }
-        self.locks.entry(lock).or_insert(Lock { holders: 0, takers: 0, open_since: now })
+        self.locks.entry(lock).or_insert(Lock { holders: 0, takers: Vec::new(), open_since: now })
     }
 
     /// Gives the turn to the first rename that would not have to wait.
     fn advance(&mut self, now: Instant) {
+        if let Some(turn) = self.turn.take_if(|turn| now >= turn.ends_at())
+            && !turn.has_locks
+        {
+            // Renames between two bind mounts fail before their locks, and each would cost the line as much.
+            self.wasted_at = Some(turn.ends_at());
+            self.waiting.clear();
+        }
         let is_free = |lock| self.locks.get(&lock).is_none_or(|lock| lock.is_free(now));
-        if self.turn.is_some_and(|(_, ends_at)| now < ends_at) || !is_free(RENAME_LOCK) {
+        if self.turn.is_some() || !is_free(RENAME_LOCK) {
             return;
         }
         self.waiting.retain(|waiter| !waiter.go.is_closed());
         let next = self.waiting.iter().position(|it| it.directories.into_iter().all(is_free));
         if let Some(Waiter { thread, go, .. }) = next.and_then(|it| self.waiting.remove(it)) {
-            (self.turn, self.last_turn_at) = (Some((thread, now + TURN_PATIENCE / 2)), Some(now));
+            self.turn = Some(Turn { thread, has_locks: false, moved_at: now });
+            self.last_turn_at = Some(now);
             _ = go.send(());
         }
+    }
+}
+
+impl Turn {
+    fn ends_at(&self) -> Instant {
+        self.moved_at + if self.has_locks { NEXT_REQUEST } else { TURN_PATIENCE / 2 }
     }
 }
 
 impl Lock {
     /// Takers that are slow to come are taken to have failed.
     fn is_free(&self, now: Instant) -> bool {
-        self.holders == 0 && (self.takers == 0 || now - self.open_since >= NEXT_REQUEST)
+        self.holders == 0 && (self.takers.is_empty() || now - self.open_since >= NEXT_REQUEST)
     }
 }
 
@@ -179,6 +212,9 @@ impl Drop for Hold<'_> {
         if now - self.since > SLOW_CHANGE {
             line.slow_change_at = Some(now);
         }
+        if let Some(turn) = line.turn.as_mut().filter(|_| self.lock == RENAME_LOCK) {
+            turn.moved_at = now;
+        }
         line.advance(now);
     }
 }
@@ -186,6 +222,8 @@ impl Drop for Hold<'_> {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;
 
@@ -207,7 +245,7 @@ mod tests {
     ) -> impl FnMut() -> bool + use<> {
         line.sources.insert(Thread(thread), path[0]);
         let mut turn = line.join(now, Thread(thread), path[1]);
-        move || turn.as_mut().is_none_or(|turn| turn.try_recv().is_ok())
+        move || turn.as_mut().is_none_or(|turn| turn.try_recv() != Err(TryRecvError::Empty))
     }
 
     #[test]
@@ -229,13 +267,27 @@ mod tests {
     fn a_change_that_never_sends_its_request_holds_up_a_rename_only_for_a_while() {
         let now = Instant::now();
         let mut line = line(now);
-        line.lock(now, FREE[0]).takers = 1;
+        line.lock(now, FREE[0]).takers.push(Thread(9));
         let mut may_go = [0, 1].map(|thread| join(&mut line, now, thread, FREE));
         assert!(!may_go[0]());
         line.advance(now + NEXT_REQUEST);
         assert_eq!(may_go.each_mut().map(|it| it()), [true, false]);
-        line.advance(now + NEXT_REQUEST + TURN_PATIENCE);
+        line.turn.as_mut().unwrap().has_locks = true;
+        line.advance(now + 2 * NEXT_REQUEST);
         assert!(may_go[1]());
+    }
+
+    #[test]
+    fn a_rename_that_fails_before_its_locks_ends_all_turns_for_a_while() {
+        let now = Instant::now();
+        let mut line = line(now);
+        let mut may_go = [0, 1, 2].map(|thread| join(&mut line, now, thread, FREE));
+        let later = now + TURN_PATIENCE;
+        line.advance(later);
+        assert_eq!(may_go.each_mut().map(|it| it()), [true; 3]);
+        assert!(join(&mut line, later, 3, [FREE[0], BUSY])());
+        line.slow_change_at = Some(later + CROWD_MEMORY);
+        assert!(!join(&mut line, later + CROWD_MEMORY, 4, [FREE[0], BUSY])());
     }
 
     #[test]
