@@ -54,6 +54,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [What keeps the lanes short?](lanes-backlog.md) | A commit that gets no room goes in a pack. That alone did not save a slow link. |
 | [Can a change wait without the kernel's locks?](before-the-locks.md) | In the check of permissions before them: by looking ahead for a lease, and by starting again for a stalled writer. |
 | [Why does the busiest mount fall behind?](renames-in-turn.md) | Its renames waited for leases and for directories under the kernel's one lock. They now wait before it. |
+| [What gives way on separate machines at twice the load?](a-busy-stewards-machine.md) | The steward's machine, if it has four cores. With eight, five times the load keeps up. |
 | [What if every mount writes one file?](hot-files.md) | A mount's waiting writers share one turn. The same failed for renames. |
 | [Must each second copy be a packet?](grouped-copies.md) | Not in a run, whose kernel keeps them for 5 ms. |
 | [What did those come to?](busy-workspace-on-32-cores.md) | Three times the load on one machine, a hot mount, and one change of steward among 256. |

@@ -16,6 +16,20 @@
 
 That host never passed 75% and 6% stolen, and its threads waited for a core for as long as they ran, or longer. Its daemon is only half of what it does. We take the rest for the network's tunnel, but did not measure it.
 The slowest mount was the steward's own in both runs that told. That mount also stores every small batch and serves every fresh byte, so all closes and reads slow down with it. The wires were not the cause: the median round trip went from 2.2 to 3.3 ms.
+The build of 97359fc3 had no link-time optimisation, and its steward's daemon took a fifth more processor at the same load. So the two builds do not compare.
+
+## With eight cores for the steward
+
+The same, with a build that has [the renames' changes](renames-in-turn.md) and link-time optimisation. Each row is one run.
+
+| Load | Stolen from the steward's host, % | Done a second | Median, ms | p99, ms | The median mount's own p99 | A close, and a read: medians | The steward's thread ran, % | Its daemon, cores |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | ---: | ---: |
+| 3 | 26 | 7,694 | 24 | 2,588 | 464 | 154 and 110 | 51 | 2.1 |
+| 5 | 1 | 12,938, all | 13 | 387 | 247 | 122 and 80 | 63 | 2.6 |
+
+**So five times the load now keeps up**, where [an earlier run](busy-on-separate-machines.md) with such a host, and two mounts on each of the others, did 11,197 a second with a median of 483 ms. The target of 200 ms is still missed, at three times too, whose run was robbed.
+The slowest mount was again the steward's own, whose renames had a p99 of 2.7 s. Its two workers also apply and store every mount's batches, under the lock that its own calls need, and the busier one ran or was in line for 66% of the time.
+On the other mounts the tail is in closes and reads. We take the reads' for the wait until a log's last batch is durable, which lasts up to 125 ms, but have not traced it.
 
 ## What the steward does for an operation
 
@@ -31,7 +45,7 @@ These are counts from 25 mounts with no kernel, 2 ms apart on one machine, at th
 | Batches to carry, nearly all by bytes to its own mount | | 290, of 1.9 MB |
 | Other mounts' reads of chunks in its segments | 1,900, several in a packet | as many |
 
-So an operation costs that machine about three messages each way. The steward's thread took 77 µs for each at twice the load, on a crowded machine and with no link-time optimisation. That would fill a core at five times the load.
+So an operation costs that machine about three messages each way. The steward's thread took 77 µs for each at twice the load, on a crowded machine and with no link-time optimisation. On the machine of eight cores it took 49 µs, so **it would be full at eight times the load**.
 Its profile has no peak. Of all four of its threads' samples, 22% were in waking and sleeping, about 8% in the allocator and 7% in searches of trees, and none of Tarn's own functions had 1%.
 
 | Option | Verdict |
@@ -40,4 +54,4 @@ Its profile has no peak. Of all four of its threads' samples, 22% were in waking
 | A close's offer leaves with its copy, and the answer to its announcement with the news that it is durable | Not built. They are 9% of the messages. |
 | Another mount stores the shared lane, and so serves its reads | Not built. It would move a third of the daemon's work away, but every close would take a round trip more, and depend on one more machine. |
 
-**What stands in the way** is therefore the number of messages, of which the second copies alone are over a third, and no one change removes a tenth of the rest. Until that changes, a steward needs about two of those cores for each multiple of the design load.
+**What stands in the way** is therefore the number of messages, of which the second copies alone are over a third, and no one change removes a tenth of the rest. On such machines a steward with four cores is full before twice the design load, and one with eight carries five times.

@@ -24,6 +24,23 @@ The machine's load average was 150 to 450, and waking a thread often took a mill
 
 In the last two runs the load average was 460, and the median rename came 2.1 and 2.2 ms after the one before, against 1.3 to 1.6 in the others. That is the cliff above.
 
+## What each part gains
+
+One build with a switch for each part took turns at the same load for 10 s, with `scripts/bench-hosts.sh --hosts 6 --round-trip 10` and no log. Prepared keys were kept in all. The load average was 110 to 380.
+
+| | p99 of every operation, s: every run | The busiest daemon, cores |
+| --- | --- | --- |
+| Neither | 3.6; 0.35; 3.7; 2.5; 4.1 | 0.82 to 0.98 |
+| Looking ahead in leased directories | 3.8; 1.2; 2.4; 1.8; 1.2 | 0.92 to 1.11 |
+| **And turns** | 3.9; **0.26**; 3.6; **0.13**; **0.22** | 0.88 to 1.24 |
+| And the next turn begins as the last one's request arrives, to shorten the gap between them | 3.6; 3.8 | |
+
+So with turns it kept up in three runs of five, and met the target of 200 ms in one. In the other two its reader waited for a core for 23 and 36% of the time, and it then gained nothing.
+A daemon that keeps up also does more operations, so the last column overstates the cost.
+
+On 25 machines 2 ms apart, the p99 with `--zipf` was 115 ms at e8bb45e8, and 124 ms with the first two rows of the earlier table. So that day's machines did not show the fault at all. With 10 ms it was 1.3 and 2.0 s.
+That second build had no link-time optimisation, and looked at every directory. Each figure is one run, and turns were not in it.
+
 ## Leases under the lock
 
 **[Looking ahead](before-the-locks.md) was off in the mount's own directories**, since it had leases on all their names. But every reader is granted whatever is idle, so those were often only shared, and so were the files'.
@@ -46,3 +63,5 @@ Half of the lock's time still went in waits for a directory, whose own lock a cr
 **The first try let the next rename go after any RENAME, or after 2 ms.** One that was held up then let five more into the kernel's queue, which never emptied: three quarters to all of the renames were let go early.
 It still gained, since their directories had been free a moment before. Now a turn lasts until that thread's own request, or until 2 ms after its last lookup, since nothing tells of a rename that fails in the kernel.
 A directory also counts as taken while another change is on its way to it. Renames take turns only while several threads change names, and some change has lately held its lock for 2 ms.
+
+**A rename between two bind mounts fails before its locks**, and so would hold the line for 50 ms each time. After one such turn there are none for a second. This was found by reading, and has only a unit test.
