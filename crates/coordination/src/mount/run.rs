@@ -590,15 +590,6 @@ impl State {
                     // made meanwhile, together with the attributes that its holder needs in order to commit.
                     fresh.clone()
                 }
-                Mode::Shared if self.shares_lane => {
-                    let ino = needed.start.ino();
-                    let names = tarn_format::Key::family(ino, tarn_format::Part::Entry(b""));
-                    if names.contains(&needed.start) {
-                        names
-                    } else {
-                        tarn_format::Key::first_of(ino)..names.start
-                    }
-                }
                 _ => session.holdings.wish(self.now, &needed, mode),
             };
             Claim { needed, wanted, mode }
