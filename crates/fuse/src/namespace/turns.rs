@@ -81,9 +81,6 @@ impl Turns {
         let Lock { holders, takers, .. } = line.lock(since, lock);
         *holders += 1;
         takers.retain(|taker| *taker != thread);
-        if lock == RENAME_LOCK {
-            line.advance(since);
-        }
         Hold { turns: self, lock, since }
     }
 
@@ -181,7 +178,7 @@ impl Line {
             self.waiting.clear();
         }
         let is_free = |lock| self.locks.get(&lock).is_none_or(|lock| lock.is_free(now));
-        if self.turn.is_some() {
+        if self.turn.is_some() || !is_free(RENAME_LOCK) {
             return;
         }
         self.waiting.retain(|waiter| !waiter.go.is_closed());
