@@ -29,7 +29,8 @@ The same, with a build that has [the renames' changes](renames-in-turn.md) and l
 
 **So five times the load now keeps up**, where [an earlier run](busy-on-separate-machines.md) with such a host, and two mounts on each of the others, did 11,197 a second with a median of 483 ms. The target of 200 ms is still missed, at three times too, whose run was robbed.
 The slowest mount was again the steward's own, whose renames had a p99 of 2.7 s. Its two workers also apply and store every mount's batches, under the lock that its own calls need, and the busier one ran or was in line for 66% of the time.
-On the other mounts the tail is in closes and reads. We take the reads' for the wait until a log's last batch is durable, which lasts up to 125 ms, but have not traced it.
+On the other mounts the tail is in closes and reads. We guess that the reads wait until a log's last batch is durable, which they may for 125 ms.
+On one machine, with no kernel and a twentieth of the changes, grants were postponed 5 times for 3,000 reads at the design load, and 3,546 times for 15,000 at five times. But the median read took only 13 ms there, so that does not show it.
 
 ## What the steward does for an operation
 
@@ -50,7 +51,7 @@ Its profile has no peak. Of all four of its threads' samples, 22% were in waking
 
 | Option | Verdict |
 | --- | --- |
-| On a busy volume, a reader asks only for the inode or the directory that it needs | Tried, and not kept. With no kernel it spared 21% of the recalls and 7% of the requests. Ten real mounts made 5% and 11% *more*, in one run each. A scan would also pay a round trip for each file, unless it were told apart. |
+| On a busy volume, a reader asks only for the inode or the directory that it needs | Tried in d3ab4714, and removed by 54b7228a. With no kernel it spared 21% of the recalls and 7% of the requests. Ten real mounts made 5% and 11% *more*, in one run each. A scan would also pay a round trip for each file, unless it were told apart. |
 | A close's offer leaves with its copy, and the answer to its announcement with the news that it is durable | Not built. They are 9% of the messages. |
 | Another mount stores the shared lane, and so serves its reads | Not built. It would move a third of the daemon's work away, but every close would take a round trip more, and depend on one more machine. |
 

@@ -33,7 +33,7 @@ One build with a switch for each part took turns at the same load for 10 s, with
 | Neither | 3.6; 0.35; 3.7; 2.5; 4.1 | 0.82 to 0.98 |
 | Looking ahead in leased directories | 3.8; 1.2; 2.4; 1.8; 1.2 | 0.92 to 1.11 |
 | **And turns** | 3.9; **0.26**; 3.6; **0.13**; **0.22** | 0.88 to 1.24 |
-| And the next turn begins as the last one's request arrives, to shorten the gap between them | 3.6; 3.8 | |
+| And the next turn begins as the last one's request arrives, to shorten the gap between them (1676c13c, removed by 8901e9a7) | 3.6; 3.8 | |
 
 So with turns it kept up in three runs of five, and met the target of 200 ms in one. In the other two its reader waited for a core for 23 and 36% of the time, and it then gained nothing.
 A daemon that keeps up also does more operations, so the last column overstates the cost.
