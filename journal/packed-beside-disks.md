@@ -10,10 +10,10 @@ A worker does its own part of each step in an overlay of that, and meets the oth
 
     tarn-bench peak --target disk,run --resumes-per-minute 150 --seconds 120 --kill-every 30 --hosts 25 ...
 
-| e8bb45e8 on 25 machines, one run | Median, s | p99, s | Compile's p99 | Tests' p99 | Processor a round, s; the daemons' | Busy | Sent by the workers |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Local disks | 2.9 | 4.8 | 4.4 | 0.2 | 15.4 | 37% | |
-| In runs | 13.7 | 33.7 | 24.9 | 9.7 | 33.7; 8.7 | 69% | 200 MB a round |
+| e8bb45e8 on 25 machines, one run | Median, s | p99, s | Compile's p99 | Tests' p99 | Processor a round, s; the daemons' | Busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| Local disks | 2.9 | 4.8 | 4.4 | 0.2 | 15.4 | 37% |
+| In runs | 13.7 | 33.7 | 24.9 | 9.7 | 33.7; 8.7 | 69% |
 
 The second row's processor time includes that of the tenth of the rounds that a kill cut short. Ten of its 14 slowest rounds were held up by two hosts, which lost 11 and 16% of their time to the hypervisor.
 A calm round takes 4.7 s there, so the first target would need a packed round's p99 to be 1.5 times a calm one's median.
@@ -60,9 +60,27 @@ Two guesses were right for the store and wrong between mounts, where a miss cost
 - **A miss of a small chunk took the whole megabyte from its owner.** Now the owner fetches the megabyte, and sends 128 KiB of it. The window grows as before. That is the request for an excerpt that the protocol already had. A peer that is silent or crowded is asked as before.
 - **Each mount brought the hint's next large chunks to itself**, two for each that it read, though another tester would read them. Among peers it now has their owners fetch them. That costs a read of such a chunk one trip to its owner.
 
+One build had a switch for each design, and they took turns three times, each for two overlapping rounds on six busy cores. Processor time is as a share of the compiler's in the same run, which evens out the machine's moods.
+
+| | MB from the store | MB between 2, 5 and 12 mounts | Processor of the runtime and the cache | A round, s |
+| --- | --- | --- | --- | --- |
+| Before | 160 | 57, 141, 197 | 0.257, 0.214, 0.215 | 10.9, 10.1, 9.0 |
+| **Less from peers** | 160 | 47, 81, 108 | 0.242, 0.207, 0.208 | 10.1, 9.4, 9.0 |
+| And no guesses at small files | 96 | | 0.186, 0.187, 0.186 | 8.2, 10.0, 9.1 |
+
+So the two changes together gain 0.1 to 0.2 s of a round's 30. They were not timed apart.
+
+**The 25 machines show no gain.** 382928d9, which also has other changes, ran once on another and noisier set. A round took 33.5 s of processor time, of which the daemons had 7.4, and fetched 164 MB. Its median was 12.0 s and its p99 69.
+All 13 of the slowest rounds were held up by two hosts, on which a unit of work cost 37 and 61 s, against the median host's 13. The median host's busiest interface sent 19 MB a second, where it had sent 20. That should have fallen by more, and why it did not was not traced.
+
 ## What was tried and dropped
 
+**No guesses at small files on a busy worker** is the table's last row: it never fetches a subtree's, and a miss takes 128 KiB from the store. That saves 64 MB and another 0.3 to 0.7 s, or 1 to 2% of a round, for 25 to 40 more GETs. Those rounds were no slower, since they waited for processors anyway.
+But on a calm machine [these guesses](cold-reads.md) make scattered reads three times as quick. So it would need a sign that the machine is busy, and the machine that decides is not the one that fetches. What a mount fetches would then depend on its neighbours. That is much for 2%, so only the switch was built, and it was not committed.
+
 **Fetching only the hint's copies that the last session read**, and the older ones once four of those have been read. The main job's builders do read a few old ones, so it fetched the same 14 MB. It was not committed.
+
+**What stands in the way of the targets** is the price of a request. If fetching cost nothing, a round would still take 2.1 times a disk's processor time. To reach 1.3, three quarters of all that Tarn adds would have to go.
 
 ## Overload
 
@@ -73,7 +91,7 @@ Two errors had been seen at three times the packed load: [a false `EACCES`](bugs
 | 16 full rounds on 6 cores | about 13 | 100 s, for 80 s of work | 14; 10 |
 | 94 small rounds on 2 cores | 210 | 640 s, for about 80 s of work | **10.9; 1.1** |
 
-Three times the packed load is about 20 mounts for each core, and so like the first row.
+Three times the packed load is about 20 mounts for each core, and so like the first row. It was not run again on 25 machines.
 
 **The second is a collapse, though one that ends.** Tarn had 86% of the processors: 37% for the runtimes' timers, heartbeats and renewals, 29% for requests, and 12% for looking for watches. A round made 937 PUTs, and not 73.
 Each mount that is in use costs its few milliseconds a second whether or not its programs get anywhere, so 400 of them take a core or two. And a daemon has a session of its own, to which the scheduler gave as much as to all the benchmark's programs together.

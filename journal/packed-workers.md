@@ -3,6 +3,7 @@
 Mounting had been measured at the fleet's peak, but the round that follows a resume had not. `tarn-bench peak` now runs it,
 and [the benchmarks](figures-before-0.2.0.md#the-main-job-at-the-peak) have the latest table. There were two targets: a p99 within 1.2 times that of a round
 alone, and 1.5 times as many rounds for each core as 4370cc6. **Both are missed**, at 1.4 times and 1.03 times with default settings.
+[A later entry](packed-beside-disks.md) compares runs with the same arrivals on local disks.
 
 The first runs, at c461cbf, were single ones on forty machines that we had for ten minutes. They come first here, with the guesses that we made from them.
 [The second set of runs](#the-second-set-of-runs) tested those guesses, and tried five designs against the misses.

@@ -9,4 +9,4 @@ A turn to fetch ends only once its spans have been written, so the other forks g
 
 **Fix.** A mount remembers the last 64 turns that it has waited for in vain, by the range that the kernel gives for each, and does not wait for those again.
 
-**Test.** `a_stalled_mounts_turn_is_waited_for_once`.
+**Test.** `a_stalled_mounts_turn_is_waited_for_once`. The tester's own script, which has to catch a mount in its turn, then held in 3 runs of 3.
