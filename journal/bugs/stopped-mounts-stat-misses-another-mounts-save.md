@@ -4,6 +4,9 @@
 
 **Cause.** That size was shown for as long as the mount was stopped.
 
-**Fix.** It is shown only while the file has the version that this mount had marked. Reads are still refused. After a lapse that has lost only appends, which have no mark, the old size is still shown until the rejoin.
+**Fix.** It is shown only while the file has the version that this mount had marked. Reads are still refused.
 
-**Test.** `stopped-mounts-stat-misses-another-mounts-save`.
+**It came back.** Appends have no mark, and we had thought that only a lapse could show that. The history checker's `replacements` then failed once in a full run: a kill lost an append, another mount appended and synced, and a `stat` in the half second before the rejoin gave the lost size.
+The size is now recorded with the committed version that the writes were made over, and is shown only while the file has that version. That costs one more entry in the estate for each file that is being written.
+
+**Test.** `stopped-mounts-stat-misses-another-mounts-save`, and `stopped-mounts-stat-misses-another-mounts-append`, which has the kill and the lapse.

@@ -74,6 +74,8 @@ pub enum Section {
     FailedClose = 35,
     /// The size that uncommitted writes have given a file, by its inode.
     WrittenSize = 36,
+    /// The committed version that those writes were made over, by the inode.
+    WrittenOver = 107,
     /// The request that one of the latest inodes was made for, by that inode.
     Making = 38,
     /// Whether a file that has lost writes has been written afresh, by its inode.

@@ -115,7 +115,9 @@ impl Losers {
             return Err(Io(Cause::LostWrites));
         }
         let Some(written) = self.lost.sizes.of(stat.ino) else { return Ok(stat) };
-        let later = Box::pin(self.cache.filesystem.handles.stat_if_overtaken(stat.ino)).await?;
+        let over = self.lost.sizes.version_under(stat.ino);
+        let later =
+            Box::pin(self.cache.filesystem.handles.stat_if_overtaken(stat.ino, over)).await?;
         let (size, allocated) = later
             .map_or((written, stat.attributes.allocated.max(written)), |it| {
                 (it.attributes.size, it.attributes.allocated)

@@ -40,7 +40,8 @@ impl Handles {
     }
 
     /// The attributes of `ino`, if another mount has committed to it since this one lost writes there, or has accepted their loss.
-    pub async fn stat_if_overtaken(&self, ino: Ino) -> Result<Option<Stat>> {
+    /// They were made `over` that version, if it is known.
+    pub async fn stat_if_overtaken(&self, ino: Ino, over: Option<u64>) -> Result<Option<Stat>> {
         let Context { mount, open, .. } = &*self.context;
         // A lapse enters its losses only as it ends.
         let has_entered = mount.check_lease().is_ok();
@@ -49,7 +50,10 @@ impl Handles {
                 (self.context.stat_in(transaction, ino)?, inode::load(transaction, ino)?.version);
             let is_overtaken = match open.marks.get(ino) {
                 Some(own) => own.version != version,
-                None => has_entered && !open.losses.is_incomplete(ino),
+                None => {
+                    over.is_some_and(|it| it != version)
+                        || has_entered && !open.losses.is_incomplete(ino)
+                }
             };
             Ok(is_overtaken.then_some(stat))
         });
@@ -78,11 +82,12 @@ impl Handles {
         Some(self.context.open.handle(handle).ok()?.file.ino)
     }
 
-    /// The size of `ino` with its staged writes, if it has any.
-    pub fn staged_size(&self, ino: Ino) -> Option<u64> {
+    /// The size of `ino` with its staged writes, if it has any, and the committed version that they are over.
+    pub fn staged_size(&self, ino: Ino) -> Option<(u64, u64)> {
         let file = self.context.open.file(ino)?;
         let staged = file.staged.lock();
-        (!staged.is_empty()).then(|| staged.size(file.seen.lock().size))
+        let seen = *file.seen.lock();
+        (!staged.is_empty()).then(|| (staged.size(seen.size), seen.version))
     }
 
     /// The handles on `ino`.
