@@ -6,7 +6,7 @@
 
 **Fix.** It is shown only while the file has the version that this mount had marked. Reads are still refused.
 
-**It came back.** Appends have no mark, and we had thought that only a lapse could show that. The history checker's `replacements` then failed once in a full run: a kill lost an append, another mount appended and synced, and a `stat` in the half second before the rejoin gave the lost size.
+**It came back.** An append has no mark. We had thought that only a lapse could show that, since an heir marks what it has lost. But that mark is of the version that the heir finds. The history checker's `replacements` failed once in a full run: another mount appended and synced while a daemon was being replaced, and a `stat` before the rejoin gave the lost size.
 The size is now recorded with the committed version that the writes were made over, and is shown only while the file has that version. That costs one more entry in the estate for each file that is being written.
 
 **Test.** `stopped-mounts-stat-misses-another-mounts-save`, and `stopped-mounts-stat-misses-another-mounts-append`, which has the kill and the lapse.

@@ -50,11 +50,10 @@ impl Handles {
                 (self.context.stat_in(transaction, ino)?, inode::load(transaction, ino)?.version);
             let is_overtaken = match open.marks.get(ino) {
                 Some(own) => own.version != version,
-                None => {
-                    over.is_some_and(|it| it != version)
-                        || has_entered && !open.losses.is_incomplete(ino)
-                }
+                None => has_entered && !open.losses.is_incomplete(ino),
             };
+            // An append has no mark until its loss gets one, and the other mount's commit may have come first.
+            let is_overtaken = is_overtaken || over.is_some_and(|it| it != version);
             Ok(is_overtaken.then_some(stat))
         });
         look.await

@@ -1,4 +1,4 @@
-"""A kill or a lapse loses an append, and its mount stops. `stat` there shows the lost size only until another mount has appended and synced."""
+"""Two mounts append to a log, and one syncs. The other is killed, or lapses, and so loses its append and stops. A `stat` there gives the synced size."""
 import json
 import os
 import subprocess
@@ -7,10 +7,6 @@ import sys
 from rig import sh
 
 WRITER = "import os; os.write(os.open('log', os.O_WRONLY | os.O_APPEND), bytes(100)); print(flush=True), os.read(0, 1)"
-
-
-def size(path):
-    return int(sh("stat", "--format", "%s", path))
 
 
 def run(rig):
@@ -22,18 +18,13 @@ def run(rig):
         (b / "log").write_text("old")
         writer = subprocess.Popen([sys.executable, "-c", WRITER], cwd=a, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         assert writer.stdout.readline()
-        if fault == "kill":
-            rig.restart(fault)
-            shown = size(a / "log")
-            rig.expect(shown == 103, f"after the kill, stat gave {shown}")
-        else:
-            rig.pause(fault)
+        rig.pause(fault)
+        if fault == "lapse":
             rig.tarn("expel", rig.url, address.rpartition(":")[0], check=True, prefix=rig.host("control"))
-            rig.resume(fault)
+        with open(b / "log", "ab", buffering=0) as file:
+            file.write(bytes(1000)), os.fsync(file.fileno())
+        rig.restart(fault) if fault == "kill" else rig.resume(fault)
         writer.communicate()
-        for added in 10, 1000:
-            with open(b / "log", "ab", buffering=0) as file:
-                file.write(bytes(added)), os.fsync(file.fileno())
-            synced, shown = size(b / "log"), size(a / "log")
-            rig.expect(shown == synced, f"after a {fault}, and another mount's sync of {synced} bytes, stat gave {shown}")
+        synced, shown = (int(sh("stat", "--format", "%s", point / "log")) for point in (b, a))
+        rig.expect(shown == synced, f"after a {fault}, and another mount's sync of {synced} bytes, stat gave {shown}")
         (b / "log").unlink()
