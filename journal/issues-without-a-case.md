@@ -29,6 +29,7 @@ Nobody has seen these happen:
 ## Seen by one check only
 
 - A daemon that [waits for its own write-back](attacks/untried-limits.md#a-daemon-waits-for-its-own-write-back) hung in 4 runs of 4. It has no case, since one would have to change the machine's cgroups, and leaves processes that cannot be killed if it is cut short.
+- A machine with hundreds of busy mounts for each core was [swamped in one run](packed-beside-disks.md#overload) of ten minutes. That costs only time, so the benchmark shows it, and no case.
 - Only [the simulator](last-checks.md#the-simulator) has shown a healthy mount that is suspended after its links are reset.
 - The checker's `long-outage` and `long-stalls` can fail on the `fsync` that reports an outage's failed close again.
 - The `EIO` from `msync` beside another mount's slow upgrade was seen once, on an overloaded machine.

@@ -71,7 +71,7 @@ One build had a switch for each design, and they took turns three times, each fo
 So the two changes together gain 0.1 to 0.2 s of a round's 30. They were not timed apart.
 
 **The 25 machines show no gain.** 382928d9, which also has other changes, ran once on another and noisier set. A round took 33.5 s of processor time, of which the daemons had 7.4, and fetched 164 MB. Its median was 12.0 s and its p99 69.
-All 13 of the slowest rounds were held up by two hosts, on which a unit of work cost 37 and 61 s, against the median host's 13. The median host's busiest interface sent 19 MB a second, where it had sent 20. That should have fallen by more, and why it did not was not traced.
+All 13 of the slowest rounds were held up by two hosts, on which a unit of work cost 37 and 61 s, against the median host's 13. The median host's busiest interface sent 19 MB a second, where it had sent 20. That is 190 MB a round. On one machine, ten rounds of `peak`'s mixed sizes passed 56 MB each between their mounts, and 87 before. So that interface counts something else too, which was not traced.
 
 ## What was tried and dropped
 
@@ -93,8 +93,8 @@ Two errors had been seen at three times the packed load: [a false `EACCES`](bugs
 
 Three times the packed load is about 20 mounts for each core, and so like the first row. It was not run again on 25 machines.
 
-**The second is a collapse, though one that ends.** Tarn had 86% of the processors: 37% for the runtimes' timers, heartbeats and renewals, 29% for requests, and 12% for looking for watches. A round made 937 PUTs, and not 73.
-Each mount that is in use costs its few milliseconds a second whether or not its programs get anywhere, so 400 of them take a core or two. And a daemon has a session of its own, to which the scheduler gave as much as to all the benchmark's programs together.
+**The second is a collapse, though one that ends.** Tarn had 86% of the processors: 37% in the runtimes' threads, which have the timers, heartbeats and renewals, 29% in those that answer requests, and 12% mostly in looking for watches. One long test shared those cores. A round made 937 PUTs, and not 73.
+Each mount that is in use costs its few milliseconds a second whether or not its programs get anywhere, so 400 of them take a core or two. And a daemon has a session of its own, while this kernel shares a core out among sessions. So each probably got as much as all the benchmark's programs together.
 
 **What stands in the way.** Only the agent queues starts, and only while they start. Holding a new mount back until others have *finished* is a decision about whose work goes first, and so the platform's: it should keep to a few dozen busy mounts for each core.
 The standing cost is some 40 wake-ups a second, from five timers that guard leases. Putting them on one grid might halve that. It would move the collapse and not remove it, and gain a packed round about 0.03 s, so it was not built.
