@@ -94,8 +94,7 @@ impl ReadAhead {
         let wanted = Stretch { start, end, ..frame };
         Advice {
             window: wanted.aligned(block),
-            // A mount that joins needs only the index's table and its root, which a whole block would hold up.
-            core: wanted.aligned(if is_chunk || ahead == 0 { SMALL_BLOCK_SPANS } else { block }),
+            core: wanted.aligned(if is_chunk { SMALL_BLOCK_SPANS } else { block }),
             trigger: (is_new && ahead > 0 && !self.bought.contains(&first))
                 .then(|| frame.span(frame.end + ahead / 2)),
         }

@@ -264,23 +264,9 @@ impl Reader {
         });
     }
 
-    /// Starts fetching the first `length` bytes of an object whose frames are not yet known, and awaits `reads` of that object.
-    pub async fn prefetch_start<T>(
-        &self,
-        object: ObjectId,
-        length: u32,
-        reads: impl Future<Output = T>,
-    ) -> T {
-        let start = Stretch::covering(Place { object, offset: 0, length });
-        let fetcher = &self.shared.fetcher;
-        // From the store, that takes no longer than one of the reads. But a peer would send it ahead of them.
-        if !fetcher.sources.has_peer_for(start) {
-            fetcher.prefetch(start);
-            return reads.await;
-        }
-        let outcome = reads.await;
-        fetcher.prefetch(start);
-        outcome
+    /// Starts fetching the first `length` bytes of an object whose frames are not yet known.
+    pub fn prefetch_start(&self, object: ObjectId, length: u32) {
+        self.shared.fetcher.prefetch(Stretch::covering(Place { object, offset: 0, length }));
     }
 
     /// The checked frames of chunks, still encoded, in the order asked: for moving them.

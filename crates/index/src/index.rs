@@ -81,20 +81,18 @@ impl Index {
     /// root directory's place in the others. A failure is left for the lookup that meets it.
     pub async fn warm(&self) {
         let warm_run = async |open: &Arc<OpenRun>| {
-            let is_small = stored_bytes(&open.run) <= SMALL_RUN_BYTES;
-            let miss = match is_small {
-                true => Miss { range: Key::everything(), blocks_per_run: WARMED_BLOCKS_MAX },
-                false => Miss { range: Key::all_of(Ino::ROOT), blocks_per_run: 1 },
-            };
-            let load = self.load_from(open, &miss);
-            let loaded = if !is_small && open.table().is_none() && open.overlaps(&miss.range) {
-                // The root is near the start, so there is no need to wait for the table.
-                let length = stored_bytes(&open.run).min(OPENING_BYTES) as u32;
-                self.cache.reader.prefetch_start(open.run.contents.object, length, load).await
+            let miss = if stored_bytes(&open.run) <= SMALL_RUN_BYTES {
+                Miss { range: Key::everything(), blocks_per_run: WARMED_BLOCKS_MAX }
             } else {
-                load.await
+                let root = Key::all_of(Ino::ROOT);
+                if open.table().is_none() && open.overlaps(&root) {
+                    // The root is near the start, so there is no need to wait for the table.
+                    let length = stored_bytes(&open.run).min(OPENING_BYTES) as u32;
+                    self.cache.reader.prefetch_start(open.run.contents.object, length);
+                }
+                Miss { range: root, blocks_per_run: 1 }
             };
-            if let Err(error) = loaded {
+            if let Err(error) = self.load_from(open, &miss).await {
                 tracing::debug!(%error, "could not warm the index");
             }
         };

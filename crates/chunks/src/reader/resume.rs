@@ -77,11 +77,7 @@ impl Reader {
         *reader.hint_on_its_way.lock() = Some(arrival.clone());
         self.shared.tasks.spawn(async move {
             let length = table.range().end.min(OPENING_BYTES) as u32;
-            let opening = Stretch::covering(Place { offset: 0, length, ..table });
-            // A peer has fetched it, and would send it ahead of the index's root.
-            if !reader.fetcher.sources.has_peer_for(opening) {
-                reader.fetcher.prefetch(opening);
-            }
+            reader.fetcher.prefetch(Stretch::covering(Place { offset: 0, length, ..table }));
             loop {
                 if reader.fetcher.may_guess()
                     && let Some(entries) = reader.read_hint(table).await

@@ -171,24 +171,6 @@ async fn a_peer_fetches_a_whole_block_and_sends_little_of_it_until_more_is_read(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_objects_start_comes_from_a_peer_after_the_first_reads_and_from_the_store_beside_them() {
-    let (volume, switch) = (Volume::new(), Switch::default());
-    let (pack, length) = (ObjectId::Pack { writer: WriterId(2), number: 1 }, 1 << 20);
-    volume.pack(pack, 0..500, 4000);
-    let (reader, owner) = (switch.mount(&volume, 1, 2), switch.mount(&volume, 2, 2));
-    let later = async |count: &dyn Fn() -> u64| {
-        sleep(Duration::from_secs(1)).await;
-        count()
-    };
-    let served = || owner.reader.counters().bytes_served;
-    assert_eq!(reader.reader.prefetch_start(pack, length, later(&served)).await, 0);
-    assert_eq!(later(&served).await, u64::from(length));
-
-    let alone = volume.mount(MEMORY);
-    assert_eq!(alone.reader.prefetch_start(pack, length, later(&|| alone.gets())).await, 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_dead_peer_costs_nothing_and_is_used_again_when_it_is_back() {
     let (volume, switch) = (Volume::new(), Switch::default());
     let (chunks, mount) = (fresh_chunks(&volume), switch.mount(&volume, 1, 2));

@@ -113,7 +113,7 @@ async fn a_guess_that_is_given_up_fails_no_read_that_it_spanned() {
     let mount = volume.mount(MEMORY);
     let guess = async {
         tokio::time::sleep(LATENCY / 2).await;
-        mount.reader.prefetch_start(repack(1), 1_800_000, async {}).await;
+        mount.reader.prefetch_start(repack(1), 1_800_000);
         // The store has no room by the time that the guess's turn comes.
         let _ = mount.store.direct().put(THROTTLED_KEY, "".into(), Condition::Absent).await;
     };
