@@ -26,17 +26,19 @@ A sixth follows from the same rule: two mounts on one machine that stall togethe
 | Wait for every steward whose machine answers | Not built. A fleet that was frozen together would cost its successor 32 s. |
 | **Wait if the head lists no writer on another machine** | Chosen. |
 
+**A wrong guess.** We first left commands as they were, since they use no key, and the simulator's lone mount did come back whole after a collection. A tester then had a newcomer follow `tarn gc`, and find no steward to wait for.
+The head does not say that a suspended mount had no keeper, and to wait for every one would slow a resume after any stall. So commands wait too, but for `tarn expel`.
+
 ## What it costs
 
-- A new mount waits up to 32 s, where it was 8, beside a frozen machine that was idle or had several mounts. A dormant one waits as long, where it was about 2. `tarn expel` ends that. A paused volume and a dead worker are as before, since neither answers.
+- A new mount waits up to 32 s, where it was 8, beside a frozen machine that was idle or had several mounts. So does a command such as `tarn gc`, and a dormant mount, where it was about 2. `tarn expel` ends that. A paused volume and a dead worker are as before, since neither answers.
 - While the only other machine is stalled, the changes of the steward's machine wait for the store, until that mount is suspended.
 - When the last distant writer leaves a volume that is in use, the head is swapped at once, and not within 0.6 s.
 
 
 ## What is left
 
-- **A command does not wait** (`collection-lets-a-newcomer-lapse-a-stalled-lone-mount`). We had guessed that this does no harm, since it uses no key, and the simulator's lone mount does come back whole after a collection. A tester then had a newcomer follow the command, and find no steward to wait for.
-  The head does not say that a suspended mount had no keeper, and to wait for every one would slow a resume after any stall. Commands could wait, but `tarn expel` must not, and others suspend a stalled mount by design. Neither way was built.
+- A rollback, or a copy into the volume, suspends a lone mount after 8 s, and then waits out its lease. A newcomer in that time does not wait.
 - A lone machine that is cut off cannot be told from one that has vanished.
 - A steward that stalls within one swap of the last distant writer's leaving is not waited for. Nor is one that stalls while it registers the newcomer. Both were read, and not run.
 - A daemon that is killed leaves no copies, so a stall of their maker just then is a second fault.

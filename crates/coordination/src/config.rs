@@ -19,6 +19,9 @@ pub struct Setup {
     /// Whether this is a command that joins the volume for one task. Nobody is waiting for its files, so
     /// it replaces a steward only once it has seen the head stand still.
     pub is_errand: bool,
+    /// Whether it gives a stalled steward its lease, if no other machine can have that one's last changes. Only a command
+    /// that is to end that mount does not.
+    pub outwaits_stalls: bool,
     /// The way to the other mounts.
     pub network: Arc<dyn Network>,
     /// The sizes and location of the mount's caches.

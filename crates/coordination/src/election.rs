@@ -203,7 +203,7 @@ impl Election {
             }
             Event::Connected => self.watch().into_iter().for_each(|it| it.note_connection(facts)),
             Event::Knocked => {
-                let may_wait = self.may_store && !facts.is_errand;
+                let may_wait = self.may_store && facts.outwaits_stalls;
                 self.watch().into_iter().for_each(|it| it.note_knock(may_wait))
             }
             Event::Counted(epoch, count) => self.majority.note_count(facts.now, epoch, count),

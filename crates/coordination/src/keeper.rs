@@ -3,7 +3,7 @@
 //! 1. **While a writable mount is at work on another machine, a change returns only once it is on two machines, or in
 //!    the store.** The steward keeps the copies. Those of its own machine go to a *deputy* on another, or to nobody.
 //! 2. **A keeper gives up no copy that is not durable.** It stores it, or passes it to the next steward or to its own heir.
-//! 3. **If all the writable mounts are on one machine, and that answers, a mount that arrives or wakes waits out their
+//! 3. **If all the writable mounts are on one machine, and that answers, a mount or a command that comes waits out their
 //!    lease** (`election/watch.rs`). It has no copy to bring. Nor has a read-only mount, which so does not count.
 //!
 //! A burst is the one exception to the first. A copy must be in a socket before its call returns, so the

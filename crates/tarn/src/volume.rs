@@ -293,6 +293,7 @@ impl Volume {
             store: self.store,
             may_store: true,
             is_errand: true,
+            outwaits_stalls: true,
             network: Arc::new(network),
             cache,
         }

@@ -44,7 +44,9 @@ pub(crate) async fn at_rest(setup: Setup, stalled: Stalled) -> Result<(Head, Obj
     let is_purging = history_of(&head).purge.is_some();
     let needs_steward = is_purging || stalled.check_unmounted(&head).is_err();
     if needs_steward && !VolumeStatus::take(&setup).await?.steward_answered {
-        let mount = Mount::start(setup).await?;
+        // It would otherwise wait for a lone mount's lease twice.
+        let outwaits_stalls = stalled == Stalled::Suspend;
+        let mount = Mount::start(Setup { outwaits_stalls, ..setup }).await?;
         // The head shows whether these have succeeded.
         if stalled == Stalled::Outwait {
             let _ = await_solitude(&store, &address).await;

@@ -139,6 +139,7 @@ impl World {
             store: self.store_for(process, node.role),
             may_store: node.role == Role::Writer,
             is_errand: false,
+            outwaits_stalls: true,
             network: self.switch.plug(process.clone(), node.address.clone()),
             cache: CacheConfig { memory_bytes: self.plan.cache_bytes, disk: None },
         }

@@ -30,6 +30,8 @@ pub(crate) struct Facts {
     pub(crate) has_woken: bool,
     /// As in [`crate::Setup`].
     pub(crate) is_errand: bool,
+    /// As in [`crate::Setup`].
+    pub(crate) outwaits_stalls: bool,
     /// Whether it is of a snapshot or a point.
     pub(crate) is_head_fixed: bool,
     pub(crate) is_leaving: bool,

@@ -30,7 +30,7 @@ pub(super) struct Watch {
     connected_in: Epoch,
     /// Whether its machine has taken one.
     has_knocked: bool,
-    /// Whether it has, and this is a new or waking writable mount, whose programs could use a stalled steward's keys.
+    /// Whether it has, and this is a new or waking writable mount. Its programs, or the next mount's, could use a stalled steward's keys.
     may_wait: bool,
     /// Whether the log has said why it waits.
     has_explained: bool,
@@ -243,7 +243,7 @@ impl Watch {
                     false if has_vanished => {
                         (head.long_read_lease() + reluctance).min(IDLE_RENEWAL)
                     }
-                    false if self.awaits_lone_steward() => LEASE,
+                    _ if self.awaits_lone_steward() => LEASE,
                     _ => IDLE_RENEWAL,
                 };
                 (now - seen.first_seen).max(age) >= interval + READ_LEASE

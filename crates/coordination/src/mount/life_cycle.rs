@@ -305,7 +305,7 @@ async fn give_up_mounting(shared: &Shared) -> MountError {
     let has_lease_to_wait = |state: &mut State| {
         state.took_office_unseated
             || state.polling.is_some()
-            || state.has_found_stall && setup.may_store && !setup.is_errand
+            || state.has_found_stall && setup.may_store && setup.outwaits_stalls
     };
     if shared.with_state(has_lease_to_wait) {
         sleep(LEASE).await;

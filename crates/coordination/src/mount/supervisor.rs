@@ -162,6 +162,7 @@ impl Supervisor {
             is_log_swamped: self.shared.setup.store.is_log_swamped()
                 || self.log_probe.is_slow(state.now),
             is_errand: self.shared.setup.is_errand,
+            outwaits_stalls: self.shared.setup.outwaits_stalls,
             is_head_fixed: self.shared.setup.store.is_head_fixed(),
             dead_steward: state.dead_steward().filter(|_| !self.log_probe.is_out()),
             is_served: state.is_served(),

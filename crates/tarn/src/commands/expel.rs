@@ -70,7 +70,9 @@ async fn visit(
     address: &str,
     network: &NetworkArgs,
 ) -> Result<Vec<Member>, Failure> {
-    let mount = Mount::start(Volume::at(url)?.setup(network, None).await?).await?;
+    let mut setup = Volume::at(url)?.setup(network, None).await?;
+    setup.outwaits_stalls = false;
+    let mount = Mount::start(setup).await?;
     let expelled = mount.expel(address).await;
     // It has changed no file, so a failure to leave only looks like a crash to the others.
     let _ = mount.leave().await;

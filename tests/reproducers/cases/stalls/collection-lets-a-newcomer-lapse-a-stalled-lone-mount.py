@@ -1,9 +1,4 @@
-"""The only mount stalls for 15 s just after a rename, and `tarn gc` comes by. A new mount then shows the old name, and the first one lapses.
-
-Kind: wrong-answer
-Promise: docs/semantics.md, a mount that stalls for under 30 s "comes back by itself".
-Cause: an errand does not wait (`Event::Knocked` in coordination/src/election.rs). It suspends the mount and leaves a head with no steward, which the newcomer takes at once.
-Fix: have an errand wait as a mount does, or have a newcomer wait for a suspended steward whose machine answers and that had no keeper.
+"""The only mount stalls for 15 s just after a rename, and `tarn gc` comes by. A new mount then shows the new name, and the first one goes on.
 
 With CONTROL=1 there is no collection.
 """

@@ -54,6 +54,7 @@ impl Direct {
             host,
             may_store: true,
             is_errand: false,
+            outwaits_stalls: true,
             network: Arc::new(network),
             cache: CacheConfig { memory_bytes: CACHE_BYTES, disk: None },
         };

@@ -27,7 +27,8 @@ impl World {
         let writers = at_address().filter(|it| it.role == Role::Writer);
         let victims = Vec::from_iter(writers.filter_map(|it| it.client()));
         chronicle::record(node.process.id, Fact::Harmed);
-        let setup = tarn_fs::Setup { is_errand: true, ..self.setup_of(&node) };
+        let setup =
+            tarn_fs::Setup { is_errand: true, outwaits_stalls: false, ..self.setup_of(&node) };
         let started = node.process.run(Mount::start(setup)).await;
         let mut is_expelled = false;
         if let Some(Ok(errand)) = started {

@@ -38,7 +38,15 @@ async fn errand(world: &World) -> Mount {
     let address = format!("errand:{}", world.dice.between(1, 60_000));
     let network = world.switch.plug(host.clone(), address);
     let cache = CacheConfig { memory_bytes: 1 << 24, disk: None };
-    let setup = Setup { host, store, may_store: true, is_errand: true, network, cache };
+    let setup = Setup {
+        host,
+        store,
+        may_store: true,
+        is_errand: true,
+        outwaits_stalls: true,
+        network,
+        cache,
+    };
     Mount::start(setup).await.unwrap()
 }
 

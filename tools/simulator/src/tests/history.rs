@@ -54,6 +54,7 @@ impl Witness {
             store,
             may_store: true,
             is_errand: true,
+            outwaits_stalls: true,
             network,
             cache,
         }

@@ -117,7 +117,7 @@ fn so_does_a_mount_that_wakes() {
 }
 
 #[test]
-fn a_collection_beside_a_stalled_lone_mount_costs_that_only_time() {
+fn so_does_a_collection_which_a_newcomer_may_follow() {
     let chronicle = enact(Duration::from_secs(600), &Plan::calm(), 0, async |world| {
         let lone = [mount(world).await];
         make_file(&lone[0], "old").await;
@@ -130,7 +130,7 @@ fn a_collection_beside_a_stalled_lone_mount_costs_that_only_time() {
                 collector.unmount().await.unwrap();
             };
             node.process.run(collect).await.unwrap();
-            lone[0].clone()
+            mount(world).await
         };
         stall_after_a_rename(world, &lone, visit).await;
     });

@@ -39,6 +39,7 @@ pub(in crate::mount) async fn mount() -> Mount {
         host,
         may_store: true,
         is_errand: false,
+        outwaits_stalls: true,
         network: Arc::new(Alone),
         cache: CacheConfig { memory_bytes: 1 << 20, disk: None },
     };

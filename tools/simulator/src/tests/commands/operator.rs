@@ -57,6 +57,7 @@ impl Operator {
             store: self.store(url),
             may_store: true,
             is_errand: true,
+            outwaits_stalls: true,
             network: world.switch.plug(self.process.clone(), address),
             cache: CacheConfig { memory_bytes: 1 << 24, disk: None },
         }
