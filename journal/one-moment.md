@@ -56,6 +56,16 @@ Six mounts on three cores of a busy machine closed small files in a row, and six
 | | 38, in their own lanes | Before | 0.4 to 0.5 | 0.8 to 1.0 | 87 |
 | | 38 | After | 0.4 to 0.5 | 2.8 to 3.9 | 87 |
 
+A tester found no wrong answer and no refusal on bad links, but these waits, in single runs:
+
+| Beside three busy mounts | Before, s | After, s |
+| --- | --- | --- |
+| One fills an uplink of 4 Mbit/s. A fork with a route, and an export | 3.3, and 2 | 8 to 23, and up to 22 |
+| The store takes 0.3 to 0.9 s. An export, or a fork with no route | 6 to 15 | 15 to 31 |
+| It takes 0.8 to 1.5 s. The same, with 21 s between two points | Not run | 33 to 42 |
+
+They were not traced. A mount whose answer takes over 0.3 s gains nothing from a pause, and a reader's listing has segments that are not yet confirmed.
+
 ## What is left
 
 A mount of 0.2.0 cannot be asked, and its steward asks nobody. To look in the store for such mounts would leave a busy one's volume with no points, so they are left out.
