@@ -22,4 +22,4 @@ The 32 threads then made 5.3 requests a second.
 
 At first every piece of a call waited so. A tester pointed out that one `write` of 32 MiB then held its file for 160 s, and a rename behind it held the directory. Now only a call's first piece does, so calls of many MiB still exceed the cap.
 
-**Test.** `large-writes-exceed-a-cap-on-requests`, which is a long one.
+**Test.** `large-writes-exceed-a-cap-on-requests` and `capped-write-holds-up-its-directory`, which are long ones.
