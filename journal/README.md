@@ -233,6 +233,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [The last check of release 0.2.0](last-check-of-0.2.0.md), and [its seeds and scenarios](last-seeds-and-scenarios.md).
 - [A busy workspace on separate machines](busy-on-separate-machines.md).
 - [Memory cgroups, 256 volumes on a worker, long churn and deep chains of forks](attacks/untried-limits.md).
+- [The loads that had given way, run again and at twice the size](loads-run-again.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.
 - [The figures of 0.3.0](figures-of-0.3.0.md), beside those of e47d27c6.
 - [The figures of 0.2.0](figures-of-0.2.0.md): every run behind the benchmarks, and each target as met or missed.

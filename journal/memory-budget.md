@@ -29,4 +29,4 @@ The room for waiting reads, writes and uploads is divided by one more than the n
 
 - It is an estimate. A file that is written, locked and mapped takes more than its count, and so can two users who fill the reserve.
 - The caches of the index and of chunks, and the kernel's inodes that nobody has open, have bounds of their own or none.
-- It does not follow a cgroup's limit.
+- It does not count the record for an heir, [with which a daemon passed 1 GiB](loads-run-again.md#what-is-left), and does not follow a cgroup's limit.

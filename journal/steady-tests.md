@@ -43,5 +43,6 @@ The cases of the other fixes were repeated 20 times by their authors, but for th
 **`hostile`'s `many_open_directories` once hung for 600 s**, on six crowded cores, before its attack had reached its height. Nothing but its time-out was kept. Two of its kind had hung before.
 We suspected the harness. It forked its attacker just after starting five threads, and Rust's threads take a lock as they start, which a child could inherit. But a small program that does the same hung in none of 10,500 tries, and the unchanged test in none of 232.
 The attacker is now forked first, which can do no harm. The hang may still be the daemon's.
+A later reading of the listings' code found no wait for room, and no other cause. The test now prints where each of its attacker's threads is, after five minutes.
 
 **The simulator's seed 7721218**, one of 3,000 fresh ones, lapses a steward. A half-open cut strikes that as it registers newcomers on its own machine, and one of those takes its closed port for its end. That was only read.

@@ -6,6 +6,6 @@
 
 **Cause.** The heir stopped the mount once for each file, and each time recorded the whole list of those files for its own heir.
 
-**Fix.** It stops once for them all (`Mount::stop_for_all`). That restart takes 1.9 s of processor time. The closes afterwards take 0.3 ms each, as other closes do.
+**Fix.** It stops once for them all (`Mount::stop_for_all`). That restart takes 1.9 s of processor time, and one with 64,000 files 4 s in place of 204. The closes afterwards take 0.3 ms each, as other closes do.
 
 **Test.** The case of this name, which is a long one.
