@@ -18,8 +18,10 @@ The case then held, and so did over 600 others, the checker's `logs` and `stalls
 The full suite then failed `waiters_for_one_key_are_served_in_turn`, whose twelve mounts share one log. An `fsync` waited 13.6 s, or 4.4 rounds of the queue where 4 are allowed. The marks' key has one holder at a time, so each append and each `fsync` takes a further turn.
 That slows the use that appends are made for, in step with the number of mounts, so the mark was taken out again.
 
-**The mark is now set unless the file is in use as a log** (`fs/src/logs.rs`): this mount has synced its appends, or another has committed to it since this one last did. Those are the two uses that pay for a mark at every record. A shared log pays once for each mount, and a synced one once.
-Any other file pays one transaction and its second copy for each commit of appends, and no PUT. A wrong guess that a draft is a log leaves the loss as it was, which stays listed.
+A second trial spared a file once this mount had synced its appends, or had seen another mount commit between two of its own. Each mount's *first* append still took a turn, and that test still failed. 4072c6c1 took it out.
+
+**The mark is now set only where this mount has made the file's last commit, and has not synced its appends** (`fs/src/logs.rs`). It has just had the key then, so nobody queues for it. That covers a draft that one mount builds in several steps, and a long `>>` from its second commit on.
+It costs such a file one transaction and its second copy for each commit of appends, and no PUT. A synced log pays once, and a shared one hardly ever. Their loss is as it was, and so is that of the first appends to another mount's file, and both stay listed.
 
 A mark that lasts as long as the descriptor would cover a cut too. But it turns every open log of a vanished worker into a loss, and of every fork and snapshot, though nothing is missing. That needs an operator for no reason, and is the worse bug.
 

@@ -30,6 +30,7 @@ mod held_locks;
 mod inode;
 mod limits;
 mod locks;
+mod logs;
 mod losses;
 mod lost_pages;
 mod makings;

@@ -23,6 +23,7 @@ use self::written::{Place, Written};
 use crate::account::Account;
 use crate::error::require;
 use crate::limits::{HANDLES, HANDLES_PER_FILE, HANDLES_PER_SQUEEZE, UNCOUNTED_FILES_MAX};
+use crate::logs::Logs;
 use crate::losses::{HandleLosses, Losses};
 use crate::lost_pages::LostPages;
 use crate::openers::Openers;
@@ -136,6 +137,7 @@ struct Opening {
 pub(crate) struct OpenFiles {
     pub(crate) estate: Estate,
     pub(crate) marks: OwnMarks,
+    pub(crate) logs: Logs,
     /// The count of long outages, as of when no other mount was left with [kept] writes.
     pub(crate) outages_made_good: AtomicU64,
     tables: Mutex<Tables>,

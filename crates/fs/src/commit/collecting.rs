@@ -75,6 +75,9 @@ impl Commits {
         let has_news = self.context.open.handles_of(ino).iter().any(|it| it.may_have_unsynced());
         open.synced_in.store(open.wrote_in.load(Ordering::Relaxed), Ordering::Relaxed);
         let is_log = open.file.is_log.load(Ordering::Relaxed);
+        if is_log {
+            self.context.open.logs.note_sync(ino);
+        }
         self.ask_holders(ino, if is_log { Purpose::SyncLog } else { Purpose::Sync }).await?;
         let has_loss = self.context.inspect(|transaction| {
             let marks = marks::load(transaction, ino)?;
