@@ -214,7 +214,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |
 | [How soon can the others go on, and what else made them wait?](going-on-in-time.md) | A read lease of 1.6 s, and one wait for all who fall silent with the steward. |
 | [What of programs that outlive their writes?](stopping-after-lost-writes.md) | Their whole mount stops. That **replaced** [refusing them by their age](programs-that-outlive-their-writes.md). |
-| [What do other mounts see of lost writes?](other-mounts-view-of-lost-writes.md) | Appends are marked, except a log's, and a long outage has a directory's rename ask the other mounts. Two other remedies were tried, and left. |
+| [What do other mounts see of lost writes?](other-mounts-view-of-lost-writes.md) | Appends are marked, except a log's, and a long outage has a directory's rename ask the other mounts. A lone mount stores an empty draft's mark. The rest was tried, and left. |
 | [Can a lapsed mount write again?](rejoining.md) | If asked to, and through an old descriptor only if that has lost nothing. |
 | [What does a lapse do to runs?](runs-and-lapses.md) | With `--rejoin` they outlive one that lost nothing, and their own losses need no operator. |
 | [How can a control plane say that a worker is gone?](expulsions.md) | By a record in the head, which ends its write lease and not its read lease. |

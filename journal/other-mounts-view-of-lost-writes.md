@@ -1,7 +1,7 @@
 # What do other mounts see of lost writes?
 
 [The stop](stopping-after-lost-writes.md) protects only the mount that has outlived them. An independent hunt listed four ways in which another mount goes on without them.
-One build had a switch for each remedy. **Two are now mended in part, and two are open.** The times are rough: medians of 15, in one run on four busy cores, with a store of 30 ms.
+One build had a switch for each remedy. **Three are now mended in part, and one is open.** The times are rough: medians of 15, in one run on four busy cores, with a store of 30 ms.
 
 | Build | A lone mount rewrites a file | It commits to SQLite | It appends and closes | Two mounts each append and sync | Rotating a dead mount's synced log |
 | --- | ---: | ---: | ---: | ---: | --- |
@@ -25,11 +25,13 @@ It costs such a file one transaction and its second copy for each commit of appe
 
 A mark that lasts as long as the descriptor would cover a cut too. But it turns every open log of a vanished worker into a loss, and of every fork and snapshot, though nothing is missing. That needs an operator for no reason, and is the worse bug.
 
-## A lone mount's first second of writes: open
+## A lone mount's first second of writes
 
 With the mark stored before the write returns, the case holds, and so do 22 cases of lone mounts in outages. But each save in place then waits for two PUTs, on the most common kind of mount.
 The trial also made `tarn batch` and rebuildable directories wait, which would have to be undone from the adapter, since only that knows of batches. What it buys is small: every program that knew of the write has died with that mount, and the next finds the file as after a disk's crash.
-A narrower wait, for files that are empty, was not built.
+
+**So only the first write to a file that was opened empty waits**, as one from `mktemp`, and not in a batch or for SQLite's journal. Its loss empties a saved file, and such opens are rare. It costs them one PUT.
+A shell's `>` is left out, though it too can leave an empty draft, since each would go from two PUTs to three. To keep the mark through the close of the shell's duplicate would move that PUT to every command that writes nothing. That was not built.
 
 ## A writer's `fsync` without a dead mount's writes: open
 

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tarn_coordination::{Party, Right, Unavailable};
+use tarn_coordination::{Party, Right, Timing, Unavailable};
 use tarn_format::{Ino, Key, Part, Reason};
+use tokio::time::timeout;
 
 use crate::batches::Batches;
 use crate::commit::Commits;
@@ -200,6 +201,26 @@ impl Handles {
         }
         let marked = self.context.mark(ino, file.life(), Reason::Mapped).await;
         marked.or_else(|error| require(!may_write(), error))
+    }
+
+    /// Whether the file of `handle` was empty as it was last committed.
+    pub fn is_empty(&self, handle: Handle) -> bool {
+        self.context.open.handle(handle).is_ok_and(|open| open.file.seen.lock().size == 0)
+    }
+
+    /// Waits a moment for the mark of `ino` to be stored, if nothing else would keep it through a crash. `is_deferred` says
+    /// whether the writer's close would not wait either.
+    pub async fn store_mark(&self, ino: Ino, is_deferred: impl FnOnce() -> bool) {
+        let Context { mount, options, .. } = &*self.context;
+        let store = async {
+            // A file that is not stored itself cannot be found without its writes.
+            if self.context.inspect(|it| Ok(it.is_saved(ino))).await == Ok(true) {
+                let _ = mount.settle_with_path(ino).await;
+            }
+        };
+        if mount.is_lone() && !options.async_close && !is_deferred() {
+            let _ = timeout(Timing::READ_LEASE, store).await;
+        }
     }
 
     /// Call it before reading the bytes for [`Self::admit_pages`].

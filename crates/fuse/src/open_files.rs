@@ -66,6 +66,8 @@ pub(crate) struct OpenFile {
     pub(crate) opened_after: u64,
     /// Whether the handle is in the queue of appends that are to be committed.
     pub(crate) is_commit_due: AtomicBool,
+    /// Whether it has found the file empty, as `mktemp` leaves one, and has yet to write.
+    pub(crate) is_blank_draft: AtomicBool,
     /// Whether its last `write` failed with EIO.
     pub(crate) has_write_failed: AtomicBool,
     /// Whether a close has failed to commit writes that its program knows not to be saved, and none has committed since.
@@ -107,6 +109,7 @@ impl OpenFile {
             open_since,
             opened_after: 0,
             is_commit_due: false.into(),
+            is_blank_draft: false.into(),
             has_write_failed: false.into(),
             has_close_failed: false.into(),
             has_failed_unheard: false.into(),

@@ -14,6 +14,7 @@ use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::reversal::Reversal;
 use super::session::Copies;
+use super::shared::Mount;
 use super::state::State;
 use crate::keeper::Keeper;
 use crate::lease::{Lease, Mode};
@@ -29,6 +30,13 @@ pub(super) enum Urge {
     Group,
     /// The steward must have all of them now, however long they hold up the link.
     Offer,
+}
+
+impl Mount {
+    /// Whether no other mount keeps this one's changes, so that a crash takes back those that are not stored.
+    pub fn is_lone(&self) -> bool {
+        matches!(self.shared.state.read().keeper(), Keeper::Needless)
+    }
 }
 
 impl State {

@@ -69,6 +69,7 @@ impl OpenFiles {
             left_open: _,
             is_commit_due: _,
             has_write_failed: _,
+            is_blank_draft: _,
             has_close_failed: _,
             has_failed_unheard: _,
             onlooker: _,
