@@ -129,10 +129,10 @@ impl Inodes {
             if old.kind == Kind::File && changes.grants(&old) {
                 self.commits.collect_in(transaction, (ino, Purpose::Grant), collected)?;
             } else if old.kind == Kind::File && changes.sets_time() {
-                // A later commit of earlier writes would replace the time. A rewrite's keeps it, if it can see the change.
-                let is_kept = changed.0.modified != old.modified
+                // A later commit of earlier writes would replace the time. A rewrite's can be told to keep it.
+                let is_kept = matches!(modified, Some(SetTime::To(_)))
                     && transaction.may_have_other_writers(ino)
-                    && marks::is_rewritten_elsewhere(transaction, ino)?;
+                    && marks::date_rewrite(transaction, ino)?;
                 if !is_kept {
                     self.commits.recall_in(transaction, ino, collected)?;
                 }

@@ -218,7 +218,9 @@ impl Context {
                     }
                     staged.fix_times(self.host.now());
                 }
+                let chosen = staged.time_set_elsewhere(transaction, (ino, &attributes))?;
                 staged.show_in(&mut attributes, now);
+                attributes.modified = chosen.unwrap_or(attributes.modified);
                 // Another mount's commit can push staged appends over the limit. Their own commit
                 // will say so, but the kernel would give up on an inode of such a size.
                 attributes.size = attributes.size.min(FILE_BYTES_MAX);

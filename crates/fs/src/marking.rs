@@ -36,12 +36,12 @@ impl Context {
         self.add_marks(ino, life, &[reason]).await
     }
 
-    /// The same before the file is emptied of committed bytes.
-    pub(crate) async fn mark_rewrite(&self, ino: Ino, life: Life) -> Result<()> {
+    /// The same before the file is emptied of committed bytes. Returns false if earlier changes have marked it already.
+    pub(crate) async fn mark_rewrite(&self, ino: Ino, life: Life) -> Result<bool> {
         if self.open.marks.covers(ino, Reason::Overwritten, self.mount.stint()) {
-            return Ok(());
+            return Ok(false);
         }
-        self.add_marks(ino, life, &marks::REWRITE).await
+        self.add_marks(ino, life, &marks::REWRITE).await.map(|()| true)
     }
 
     async fn add_marks(&self, ino: Ino, life: Life, reasons: &[Reason]) -> Result<()> {

@@ -82,10 +82,22 @@ pub(crate) fn holders(
     Ok(holders.filter(|it| it.is_needed || transaction.is_live(it.writer)).collect())
 }
 
-/// Whether all that is unsaved in `ino` is a rewrite by another mount that is at work.
-pub(crate) fn is_rewritten_elsewhere(transaction: &mut Transaction<'_>, ino: Ino) -> Result<bool> {
+/// If all that is unsaved in `ino` is a rewrite by another mount that is at work, tells that one to keep the time which
+/// `transaction` sets, and returns true. It does so by taking the first of its two marks away, so it can be done only once.
+pub(crate) fn date_rewrite(transaction: &mut Transaction<'_>, ino: Ino) -> Result<bool> {
     let marks = load(transaction, ino)?;
     let Some(writer) = marks.first().map(|it| it.writer) else { return Ok(false) };
     let rewrite = REWRITE.map(|reason| UnsavedMark { writer, reason, is_lost: false });
-    Ok(marks == rewrite && writer != transaction.writer() && transaction.is_live(writer))
+    if marks != rewrite || writer == transaction.writer() || !transaction.is_live(writer) {
+        return Ok(false);
+    }
+    store(transaction, ino, rewrite[1..].to_vec()).map(|()| true)
+}
+
+/// Whether another mount has [done so](date_rewrite), for one that has marked a rewrite.
+pub(crate) fn has_been_dated(transaction: &mut Transaction<'_>, ino: Ino) -> Result<bool> {
+    let mut own = load(transaction, ino)?;
+    own.retain(|it| it.writer == transaction.writer());
+    let has = |reason| own.iter().any(|it| it.reason == reason);
+    Ok(has(Reason::Overwritten) && !has(Reason::New))
 }

@@ -35,7 +35,7 @@ pub(crate) struct Own {
     #[n(4)] pub(crate) has_loss: bool,
     /// The last version of the file that is known to lack those changes.
     #[n(5)] pub(crate) version: u64,
-    /// The reasons that it surely has. Other mounts remove the marks only of a writer that is suspended.
+    /// The reasons that it surely has. Other mounts remove those of a writer that is at work only if another still covers them.
     #[cbor(skip)] known: Option<(Stint, Vec<Reason>)>,
 }
 

@@ -78,7 +78,10 @@ pub(super) fn write_record(
     // Whatever another mount has built from the old bytes must be older than the new ones. Otherwise
     // the time stays as `fstat` has shown it, which git records.
     if transaction.change_bytes(ino) && !staged.is_private() {
-        staged.date_in(&mut attributes, committed, now);
+        staged.date_in(&mut attributes, now);
+    }
+    if let Some(time) = staged.time_set_elsewhere(transaction, (ino, committed))? {
+        attributes.modified = time;
     }
     if attributes.size < committed.size {
         // A kernel that only appends heeds no news of bytes, but applies `RLIMIT_FSIZE` at the end that it knows.
