@@ -23,6 +23,7 @@ use crate::joining::Place;
 use crate::launch::{Launch, Session};
 use crate::link::{Link, Report, Resume};
 use crate::plan::{Barrier, Failure, Plan};
+use crate::session::fork_apart;
 use crate::signals::Blocked;
 use crate::terminal::Terminal;
 use crate::witnesses::Witnesses;
@@ -72,8 +73,10 @@ pub fn run(
         !in_foreground && terminal.as_ref().is_some_and(Terminal::is_in_foreground);
     let is_login = getsid(None) == Ok(getpid());
     let describe_refusal = plan.describe_refusal;
-    // SAFETY: this process has one thread.
-    let keeper = match unsafe { fork() } {
+    // SAFETY: this process has one thread, and is a subreaper.
+    let forked =
+        unsafe { if terminal.is_some() { fork().map_err(io::Error::from) } else { fork_apart() } };
+    let keeper = match forked {
         Ok(ForkResult::Parent { child }) => child,
         Ok(ForkResult::Child) => {
             drop((link, signals, lent));
@@ -93,7 +96,7 @@ pub fn run(
         }
         Err(error) => {
             terminal.iter_mut().for_each(Terminal::give_back);
-            return Err(io::Error::from(error).into());
+            return Err(error.into());
         }
     };
     let bookmark = stand_ins.bookmark();

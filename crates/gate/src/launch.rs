@@ -96,9 +96,6 @@ impl Launch {
         };
         let mut channels = stand_ins.install()?;
         channels.extend(screen);
-        // No outsider may share a member's session, by which a pid namespace's children are told from its adopted ones.
-        // And the keeper must survive a SIGKILL to the caller's process group, to end the members.
-        setsid().map_err(io::Error::from)?;
         if let Some(session) = &session {
             session.begin(&mut command)?;
         }
@@ -126,6 +123,10 @@ impl Launch {
         })?;
         // Only now, so that a command which does not start leaves the caller's sockets untouched.
         let relays = Relays::start(gate, channels)?;
+        if session.is_none() {
+            // With no parent in its session, the command's group is orphaned, and so ignores the keyboard's stops.
+            _ = setsid();
+        }
         _ = std::env::set_current_dir("/");
         Ok(Launched { command: Pid::from_raw(child.id() as i32), session, relays, network })
     }
@@ -133,6 +134,7 @@ impl Launch {
 
 impl Session {
     fn begin(&self, command: &mut Command) -> io::Result<()> {
+        setsid()?;
         ioctl_tiocsctty(&self.terminal)?;
         command.process_group(0);
         if self.in_foreground {

@@ -21,6 +21,7 @@ mod net;
 mod parting;
 mod plan;
 mod relay;
+mod session;
 mod signals;
 mod terminal;
 mod user;

@@ -16,9 +16,6 @@ use crate::timing::{
     OPERATION_DEADLINE, PATIENCE, READ_LEASE, RENEWAL, RESPITE,
 };
 
-/// More than it takes a volume to get going again after an outage, even with a new steward.
-const RECOVERY_SWAPS_MAX: u64 = 24;
-
 pub(super) struct Liveness {
     used_at: Moment,
     in_use_since: Moment,
@@ -31,11 +28,9 @@ pub(super) struct Liveness {
     /// When the last swap of the head that this mount has been told of was sent, at the latest.
     /// `None` until it has been served.
     renewed_at: Option<Moment>,
-    /// Whether that has just leapt by so much that an outage may have failed a call on any mount.
-    has_leapt: bool,
-    /// The head's revision in the last answer.
-    answered_revision: u64,
-    /// How often the head has stood almost still through such a leap.
+    /// When the first and the last heartbeat were sent that the steward has answered with no write lease to give, since it last had one.
+    unrenewed: Option<(Moment, Moment)>,
+    /// How often that has gone on for so long that an outage may have failed a call on any mount.
     long_outages: u64,
     answered_at: Moment,
     revision: Option<(u64, Moment)>,
@@ -100,8 +95,7 @@ impl Liveness {
             is_heir: false,
             contact: None,
             renewed_at: None,
-            has_leapt: false,
-            answered_revision: 0,
+            unrenewed: None,
             long_outages: 0,
             answered_at: now,
             revision: None,
@@ -247,21 +241,16 @@ impl Liveness {
             }
             self.read_lease_end = self.read_lease_end.max(sent + read_lease);
         }
+        if lease.is_zero() {
+            self.unrenewed.get_or_insert((sent, sent)).1 = sent;
+        } else if self.unrenewed.take().is_some_and(|(first, last)| last - first >= IDLE_RENEWAL) {
+            self.long_outages += 1;
+        }
         self.note_renewal(Moment((sent + lease).0.saturating_sub(LEASE)));
     }
 
     pub(super) fn note_renewal(&mut self, at: Moment) {
-        // No answer shows a renewal to be older than a lease.
-        self.has_leapt |= self.renewed_at.is_some_and(|last| at > last + (LEASE - IDLE_RENEWAL));
         self.renewed_at = self.renewed_at.max(Some(at));
-    }
-
-    /// Call it after [`Self::note_answer`]. If the head has been swapped many times, it is only this mount that has been away.
-    pub(super) fn note_answered_revision(&mut self, revision: u64) {
-        let swaps =
-            revision.saturating_sub(std::mem::replace(&mut self.answered_revision, revision));
-        self.long_outages +=
-            u64::from(std::mem::take(&mut self.has_leapt) && swaps <= RECOVERY_SWAPS_MAX);
     }
 
     pub(super) fn long_outages(&self) -> u64 {
