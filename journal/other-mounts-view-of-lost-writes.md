@@ -43,7 +43,7 @@ SQLite's journal could be exempted by its name, but no other database's. The man
 The keeping mount can mark the directories above its file only once the outage is over, and the other mount can rename them at that same moment. Marks that are set beforehand would cost each new file a write for every ancestor.
 The renaming mount could look for marks beneath the directory, but that takes time in the size of the tree. To ask every mount at each rename would make all of them wait for one that has stalled.
 
-**But writes are kept only after 40 s of an outage, which the other mounts see too**, as a leap in the head's renewals. After one, a directory's rename or `fsync` asks every mount to save the root, by the question that marks use. A mount answers that once it keeps no writes beneath the directory.
+**But writes are kept only after 40 s of an outage, which the other mounts see too**, since the steward answers them that it has no write lease to give. After one, a directory's rename or `fsync` asks every mount to save the root, by the question that marks use. A mount answers that once it keeps no writes beneath the directory.
 If all answer within 1.6 s, nobody asks again until the next outage. Otherwise the call asks about its own directories, for up to 30 s, so that one large upload holds up no others. It needs no new message, and a mount of 0.2.0 answers at once.
 
-It costs nothing until such an outage, or a pause as long. A mount that starts afterwards does not know of it, nor does any if the keeper alone was cut off from the store.
+It costs nothing until such an outage. A mount that starts afterwards does not know of it, nor does one that has heard no steward meanwhile, nor any if the keeper alone was cut off from the store.

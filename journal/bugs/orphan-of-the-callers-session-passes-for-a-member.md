@@ -6,7 +6,7 @@
 
 **Cause.** A child of a namespace's first process counts as born there if it has that one's session. With no terminal, the command had its caller's.
 
-**Fix.** The keeper begins its session before it starts the command, and not after. No outsider can then have a member's session.
+**Fix.** The keeper is in a new session before it starts the command. No outsider can then have a member's session.
 
 **What is left.** A batch's command keeps its caller's session. An outsider there also needs the batch's tag.
 

@@ -6,9 +6,9 @@
 
 **Cause.** A chosen time had the writer commit first, since a later commit would replace it.
 
-**Fix.** Each write looks at the committed attributes already, so the commit can tell that another mount has chosen a time since the last, and keeps that. No clocks are compared.
-The other mount must know that there is a rewrite, whose writer does so. That marks the file as both new and overwritten, which 0.2.0 reads rightly, so no level is needed. For any other unsaved writes the token is still recalled.
+**Fix.** A rewrite marks its file as both new and overwritten, which 0.2.0 reads rightly, so no level is needed. A mount that chooses a time takes the first of those marks away, and recalls nothing. The commit then keeps that time, unless a write has found the mark gone, and so has come later.
+For any other unsaved writes the token is still recalled. To infer the choice from the attributes [was wrong](touch-and-chmod-date-a-later-commit-back.md).
 
-**What is left.** Setting the time that the file has already still commits, since the writer would see no change. So does a rewrite through a mapping, and one that follows a shell's `>`, whose truncation is committed already.
+**What is left.** A second chosen time still commits the rewrite. So does the first, if the rewrite is through a mapping, or follows a shell's `>`, whose truncation is committed already.
 
 **Test.** `other-mounts-utime-publishes-half-a-rewrite`.
