@@ -20,8 +20,10 @@ That slows the use that appends are made for, in step with the number of mounts,
 
 A second trial spared a file once this mount had synced its appends, or had seen another mount commit between two of its own. Each mount's *first* append still took a turn, and that test still failed. 4072c6c1 took it out.
 
-**The mark is now set only where this mount has made the file's last commit, and has not synced its appends** (`fs/src/logs.rs`). It has just had the key then, so nobody queues for it. That covers a draft that one mount builds in several steps, and a long `>>` from its second commit on.
-It costs such a file one transaction and its second copy for each commit of appends, and no PUT. A synced log pays once, and a shared one hardly ever. Their loss is as it was, and so is that of the first appends to another mount's file, and both stay listed.
+A third marked only where this mount had made the last commit. In that test a mount twice got to append again before the others had committed, and a `chmod` waited 15 s.
+
+**The mark is now set only for a file that this mount has written alone, and whose appends it has not synced** (`fs/src/drafts.rs`). That is a draft that one mount builds in several steps, or a long `>>` to a file of its own.
+It costs such a file one transaction and its second copy for each commit of appends, and no PUT. A synced or shared log pays once at most. Its loss is as it was, and so is that of appends to another mount's file, and both stay listed.
 
 A mark that lasts as long as the descriptor would cover a cut too. But it turns every open log of a vanished worker into a loss, and of every fork and snapshot, though nothing is missing. That needs an operator for no reason, and is the worse bug.
 

@@ -6,8 +6,8 @@
 
 **Cause.** An append to a file that has bytes set no mark.
 
-**Fix.** It sets one if its mount has made the file's last commit, and does not sync it as a log ([the options](../other-mounts-view-of-lost-writes.md#a-rename-without-a-dead-mounts-appends)).
+**Fix.** It sets one if its mount has written the file alone, and does not sync it as a log ([the options](../other-mounts-view-of-lost-writes.md#a-rename-without-a-dead-mounts-appends)).
 
-**What is left.** A log's appends, and the first to another mount's file (`rename-publishes-a-log-without-a-dead-mounts-appends`).
+**What is left.** A log's appends, and those to another mount's file (`rename-publishes-a-log-without-a-dead-mounts-appends`).
 
 **Test.** `rename-publishes-a-file-without-a-dead-mounts-appends`.

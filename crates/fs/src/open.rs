@@ -21,9 +21,9 @@ pub use self::reporting::Syncer;
 pub(crate) use self::succession::Inherited;
 use self::written::{Place, Written};
 use crate::account::Account;
+use crate::drafts::Drafts;
 use crate::error::require;
 use crate::limits::{HANDLES, HANDLES_PER_FILE, HANDLES_PER_SQUEEZE, UNCOUNTED_FILES_MAX};
-use crate::logs::Logs;
 use crate::losses::{HandleLosses, Losses};
 use crate::lost_pages::LostPages;
 use crate::openers::Openers;
@@ -137,7 +137,7 @@ struct Opening {
 pub(crate) struct OpenFiles {
     pub(crate) estate: Estate,
     pub(crate) marks: OwnMarks,
-    pub(crate) logs: Logs,
+    pub(crate) drafts: Drafts,
     /// The count of long outages, as of when no other mount was left with [kept] writes.
     pub(crate) outages_made_good: AtomicU64,
     tables: Mutex<Tables>,

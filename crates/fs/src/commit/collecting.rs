@@ -76,7 +76,7 @@ impl Commits {
         open.synced_in.store(open.wrote_in.load(Ordering::Relaxed), Ordering::Relaxed);
         let is_log = open.file.is_log.load(Ordering::Relaxed);
         if is_log {
-            self.context.open.logs.note_sync(ino);
+            self.context.open.drafts.note_sync(ino);
         }
         self.ask_holders(ino, if is_log { Purpose::SyncLog } else { Purpose::Sync }).await?;
         let has_loss = self.context.inspect(|transaction| {

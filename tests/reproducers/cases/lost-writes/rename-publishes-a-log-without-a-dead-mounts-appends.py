@@ -2,7 +2,7 @@
 
 Kind: lost-data
 Promise: docs/semantics.md, "Every write that was accepted is either saved or reported as lost." It excepts these appends.
-Cause: a file whose appends are synced, or that another mount has committed last, is taken for a log, and is spared the mark (fs/src/logs.rs).
+Cause: a file whose appends are synced, or that another mount has written, is taken for a log, and is spared the mark (fs/src/drafts.rs).
 Fix: mark those too. That was tried, and slows every commit of a log. See journal/other-mounts-view-of-lost-writes.md.
 CONTROL=1 kills nothing.
 """
