@@ -11,6 +11,8 @@
 Descendants would have been simpler to find, but miss an orphan. `maps` would be exact, but waits for a lock that the reader may hold while it waits for the write-back.
 A look reads the last id that the kernel has given out, and tries only those since the mapper's own, or since the last look. If that was over 10 s ago the ids may have come round, so it goes by a list of all processes, which is kept for 10 s.
 
-**What is left.** An heir knows only the mappers that fault a page in under it.
+At first a child's read with a buffer that could not be seen made every page suspect, as the mapper's own does. A tester's worker, which only read into ordinary memory, then failed its parent's `fsync` (`forked-workers-plain-read-fails-its-parents-fsync`). So a child's read counts only where its buffer is seen.
+
+**What is left.** A child's read that is running, or in flight through AIO. And an heir knows only the mappers that fault a page in under it.
 
 **Test.** `childs-read-into-an-inherited-mapping-is-lost`, with a child and two orphans.

@@ -21,6 +21,8 @@ pub(crate) struct Pins {
     pub(crate) mappers: HashSet<Thread>,
     /// Those of them whose kin are sought.
     askers: HashSet<Thread>,
+    /// Those of them that have only inherited that memory, and may never use it.
+    pub(crate) inheritors: HashSet<Thread>,
     pub(crate) kin: Kin,
     /// None of them had any means to pin a page a moment ago, and they are not looked at again before this.
     pub(crate) trusted_until: Option<Instant>,
@@ -44,8 +46,19 @@ struct Doubt {
 impl Pins {
     pub(crate) fn new(ino: Ino, estate: Estate) -> Self {
         let (mappers, trusted_until, suspects, doubts, entry) = Default::default();
-        let (askers, kin) = Default::default();
-        Self { mappers, askers, kin, trusted_until, suspects, doubts, ino, estate, entry }
+        let (askers, inheritors, kin) = Default::default();
+        Self {
+            mappers,
+            askers,
+            inheritors,
+            kin,
+            trusted_until,
+            suspects,
+            doubts,
+            ino,
+            estate,
+            entry,
+        }
     }
 
     /// Notes a process that is asking for pages, and returns whether it is the first time.
@@ -54,12 +67,21 @@ impl Pins {
         self.askers.insert(leader)
     }
 
+    pub(crate) fn note_inheritor(&mut self, leader: Thread) {
+        if !self.mappers.contains(&leader) {
+            self.note_mapper(leader);
+            self.inheritors.insert(leader);
+        }
+    }
+
     pub(crate) fn note_mapper(&mut self, leader: Thread) {
+        self.inheritors.remove(&leader);
         if self.mappers.insert(leader) {
             self.trusted_until = None;
             if self.mappers.len().is_power_of_two() {
                 self.mappers.retain(|it| !it.is_gone());
                 self.askers.retain(|it| self.mappers.contains(it));
+                self.inheritors.retain(|it| self.mappers.contains(it));
             }
         }
     }

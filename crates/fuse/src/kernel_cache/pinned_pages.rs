@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::KernelCache;
 use crate::open_files::OpenFile;
+use crate::pins::Pins;
 use crate::timing::{PIN_LOOK_PATIENCE, PIN_TRUST_MAX, RETRIEVAL_PATIENCE};
 
 /// A look that has found no means to pin a page stands for this many times as long as it took.
@@ -112,7 +113,7 @@ impl KernelCache {
         let end = Instant::now() + (began.elapsed() * TRUST_PER_LOOK).min(PIN_TRUST_MAX);
         self.files.pins(ino, |pins| {
             let is_trusted = signs.is_none() && pins.mappers.len() == count;
-            children.into_iter().for_each(|leader| pins.note_mapper(leader));
+            children.into_iter().for_each(|leader| pins.note_inheritor(leader));
             pins.kin.note_searched(kin);
             pins.trusted_until = is_trusted.then_some(end);
         });
@@ -123,7 +124,9 @@ impl KernelCache {
         let own_calls = self.own_calls.clone();
         // The thread may have ended with its read, and its process has the same memory.
         let leader = thread.leader();
-        let look = move |it: Thread| it.pinned_bytes(sign, (own_calls.device(), ino.0));
+        let is_inheritor = |pins: &mut Pins| leader.is_some_and(|it| pins.inheritors.contains(&it));
+        let may_guess = self.files.pins(ino, is_inheritor) != Some(true);
+        let look = move |it: Thread| it.pinned_bytes(sign, (own_calls.device(), ino.0), may_guess);
         let find = move || look(thread).or_else(|| look(leader?));
         let bytes = self.looks().to_the_end(thread, find).await.unwrap_or_default();
         // Whoever waits for the doubt goes on only once the loss has been recorded.

@@ -100,7 +100,13 @@ impl Thread {
     }
 
     /// The bytes of the file `ino` on `device` that the read behind `sign` could fill. This waits for the lock on its memory.
-    pub fn pinned_bytes(self, sign: Sign, (device, ino): (&str, u64)) -> Option<Vec<Range<u64>>> {
+    /// If it `may_guess`, a read whose buffer cannot be seen could fill them all.
+    pub fn pinned_bytes(
+        self,
+        sign: Sign,
+        (device, ino): (&str, u64),
+        may_guess: bool,
+    ) -> Option<Vec<Range<u64>>> {
         let mut mappings = self.shared_mappings()?;
         mappings.retain(|it| it.device == device && it.ino == ino && it.is_writable);
         let bytes_of = |buffers| Some(bytes_in(&mappings, &self.addresses(buffers)?));
@@ -115,6 +121,7 @@ impl Thread {
             _ if mappings.is_empty() => false,
             Sign::Call(call) => match call.read_buffers() {
                 Some(buffers @ Buffers::One { .. }) => return bytes_of(buffers),
+                Some(buffers) if !may_guess => return bytes_of(buffers),
                 // Its vector may be overwritten once the call has returned.
                 Some(buffers) => match bytes_of(buffers).filter(|_| self.call() == Some(call)) {
                     None => true,
@@ -122,6 +129,7 @@ impl Thread {
                 },
                 None => self.being_submitted(call)?.iter().any(fills),
             },
+            Sign::Running | Sign::DirectDescriptor if !may_guess => false,
             Sign::Running => true,
             Sign::DirectDescriptor => self.mappings()?.any(|line| line.contains(" /[aio]")),
             // The entry of the read itself may have been used again, but then probably for another like it.
