@@ -966,3 +966,25 @@ A second reader compared each with its form in e8bb45e8. The old forms of the fi
 | The simulator's `judge/debts.rs` (f13f2990) | **Only a comment** changed. |
 
 The changes to renames' turns and to prepared leases changed no test.
+
+## Moments, keepers, and merges after a kill
+
+Each was read by somebody who had not written it. Only those that say so were also run against an earlier build.
+
+| Test or judge | Verdict |
+| --- | --- |
+| `database-that-is-opened-amid-a-merge-is-half-of-each-side` uses `lstat` | **As strict.** It still opens the database as soon as its path has changed. |
+| `later-merge-undoes-…` and `merging/interruptions.rs` look for the lock in its new place | **As strict.** |
+| `merge-drops-a-save-from-a-working-directory`, which was not changed with them | **It broke**, since it waited for a name that had moved. It now looks in both places, and e47d27c6 still fails it. No save can succeed at that moment any more, so a second scene saves as the tree begins to go. That save succeeded and was kept in 20 runs of 20. This change has had no second reader. |
+| `merge-of-a-deep-tree-…` counts calls at depths of 70 and 420, and not seconds at 200 and 1,200 | **Stricter about the daemon's calls.** e8bb45e8 fails all three parts, by factors of 29 to 42 against 12. **But it no longer sees the merge's own processor time**, and each row still keeps its whole path. |
+| `merge-after-a-killed-one-…`, and `last_release_merges.py` in place of its case | **Stricter.** The second now runs only with the other releases' tests. |
+| `roots-merge-puts-unreadable-names-in-a-users-tree` | **The same code.** Its docstring no longer speaks of watchers or restores, which it never tried. Those are among the known issues. |
+| `life_cycle/undo.rs` leaves out regular files' times | **Required**, since a restore now dates them. It compares all else, and `restored-source-is-older-than-its-build` has the new times. |
+| The golden `numbered-record-of-merges` | **Justified.** No release has stored it. |
+| The families' model (c5c40ed4, 14e4e3a6), which was not listed | **Kinder in three ways.** Bytes that equal the fork's start are no work, as in any three-way merge. A refusal beside a save must change nothing. A fork of a snapshot may have conflicts after a rollback, which follows the code, and the manual was changed to match. |
+| The simulator's judge of progress lets a newcomer wait beside read-only mounts or stalled neighbours | **Required** by the new rule. A healthy neighbour must still take over. One harm excuses a mount for the rest of its seed, as elsewhere in that judge. |
+| `a_lost_change_never_comes_back…` adds 300 seeds on 64 machines | **As strict.** Its check is made twice as often, and it must still reach over 100 conflicts, though now of 600 runs. |
+| The simulator's operator and `history.rs`, and the checker's `points.rs`, allow for no point | **Required, but kinder than the manual.** Only a short history or none can leave no point, and the first two do not ask whether theirs is short. The checker's is 15 s, and it still fails if no point is made. |
+| `sabotage/fork-lanes.patch` | **The same fault**, under a new name. |
+| `dormant-mount-waits-8-s-for-a-stalled-steward` has a third mount | **Required**: its old scene demanded the haste that lapsed a lone writer. The bound is the same. No case bounds the wait for a lone steward that never wakes, which took 33 s in one run. |
+| The workspace check: a commit that only another run has read must survive once that run has reported (f644a6c2) | **Required if both are in runs**, since those see each other's changes at once. **It also spares an outsider's commit**, whose unlock waits for the store, so there it is kinder than the manual. A synced commit, and one that an outsider has read, are owed as before. |

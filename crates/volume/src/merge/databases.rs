@@ -53,9 +53,10 @@ pub(super) fn bind(rows: &mut [Row]) {
         .iter()
         .any(|row| row.verdict == Verdict::Agreed || is_theirs(row) || !row.offered.is_empty());
     let has_ours = rows.iter().any(|row| !row.has_base);
-    // A merge was killed amid them, so the target has no database to keep.
+    // This pair's merge was killed amid them, so the target has no database to keep. Another pair's has hidden the target's work.
+    let unsettled = rows.first().filter(|row| !row.offered.is_empty());
     let is_torn =
-        rows.first().and_then(|row| row.ours.as_ref()).is_some_and(|it| is_placeholder(&it.shape));
+        unsettled.and_then(|row| row.ours.as_ref()).is_some_and(|it| is_placeholder(&it.shape));
     let database = rows.first().map(|row| row.path.clone());
     for row in rows {
         row.database.clone_from(&database);

@@ -17,6 +17,7 @@ use tarn_format::Digest;
 
 use super::decision::Plan;
 use super::record::Offers;
+use super::rows::is_placeholder;
 use super::target::Tree;
 use crate::content::digest_of;
 use crate::guarded_path::path_of;
@@ -109,7 +110,11 @@ impl Itinerary {
                     .is_some_and(|it| (it.ino, digest_of(&it.shape)) == (*ino, *shape)),
                 Sign::Marker => names.contains(&marker_of(*row)),
                 Sign::Copy { unit, top } => {
-                    names.contains(&unit.to_string()) || kept_files.get(top) == Some(&true)
+                    // A new database's placeholder goes ahead of its copy.
+                    let is_begun =
+                        row == top && tree.look(path)?.is_some_and(|it| is_placeholder(&it.shape));
+                    names.contains(&unit.to_string()) && !is_begun
+                        || kept_files.get(top) == Some(&true)
                 }
             };
             unreached.extend(holds.then(|| Path::new(OsStr::from_bytes(&self.place.1)).join(path)));

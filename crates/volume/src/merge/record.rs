@@ -195,7 +195,8 @@ impl Record {
     ) -> Result<(), VolumeError> {
         if self.is_unnumbered {
             let [_, other_way] = self.pair.records();
-            self.update(other_way, true, |_| {}).await?;
+            // With its numbers it no longer asks the family, so it must keep what this merge has found there.
+            self.update(other_way, true, |paths| doubt_unrecorded(paths, &self.doubted)).await?;
         }
         let mark = |paths: &mut Paths| {
             for (path, _) in versions {
