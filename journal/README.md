@@ -243,7 +243,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [CI's schedule](ci-schedule.md), and the failures that were traced. [Steady tests](steady-tests.md) has the rig's helpers, and what is not traced.
 - Attacks on recent changes, by testers who did not write them: [marks and losses](attacks/marks-and-losses.md), [the stop](attacks/the-stop.md), [mappings](attacks/mappings.md), [direct reads and the daemon's own descriptors](attacks/pins-and-kept-files.md), [true names, inspected callers and signals](attacks/names-callers-and-signals.md),
   [cached mounts and runs](attacks/cached-mounts-and-runs.md), [safe merges](attacks/safe-merges.md), [the membership and fate of runs](attacks/membership-and-fate-of-runs.md), [level 2 and read-only keys](attacks/level-and-readers.md), [purges, probes and restored prefixes](attacks/purges-and-probes.md), [rejoining, expulsions, quiet volumes and merges](attacks/rejoins-and-merges.md),
-  [repacking, large files, encryption and new keys](crossing-large-files-and-keys.md), [WAL mode, encryption, forks that mount and previews](attacks/wal-keys-forks-and-previews.md), [the bound on the lanes](attacks/lanes-backlog.md), and [the last fixes](attacks/last-fixes.md).
+  [repacking, large files, encryption and new keys](crossing-large-files-and-keys.md), [WAL mode, encryption, forks that mount and previews](attacks/wal-keys-forks-and-previews.md), [the bound on the lanes](attacks/lanes-backlog.md), [moments and killed merges](attacks/moments-and-killed-merges.md), and [the last fixes](attacks/last-fixes.md).
 - [Earlier figures](earlier-figures.md): what the benchmarks measured at older commits.
 - [The checks as they stood at a8b8603e](checks-at-a8b8603e.md).
 - [Git's own tests](git-suite.md) in a run.
