@@ -232,6 +232,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 - [One file for each bug](bugs) that a hunt round the protocol found, or [an attack on its fix](hunt-through-the-fixes.md), and [what the fixes cost](cost-of-the-fixes.md).
 - [The last check of release 0.2.0](last-check-of-0.2.0.md), and [its seeds and scenarios](last-seeds-and-scenarios.md).
 - [A busy workspace on separate machines](busy-on-separate-machines.md).
+- [An attack on the mended losses and limits](attacks/mended-losses-and-limits.md).
 - [Memory cgroups, 256 volumes on a worker, long churn and deep chains of forks](attacks/untried-limits.md).
 - [The loads that had given way, run again and at twice the size](loads-run-again.md).
 - [The last check on separate machines](last-check-on-machines.md): 25 writers under stalls, partitions and losses of power.

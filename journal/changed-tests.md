@@ -963,6 +963,7 @@ A second reader compared each with its form in e8bb45e8. The old forms of the fi
 | `many-written-open-files-exhaust-memory` | **The same**, but for its text. It always allowed a refusal, and that is how it holds now. It would also pass a refusal that came far too early, or with the wrong error. |
 | `a_small_chunk_comes_from_its_author_without_the_strangers_around_it` (4b53e708) | **Required by the change, and as strict.** It demanded over 500 kB of neighbours, and now exactly 128 KiB. Its other checks are as they were. |
 | The sabotage `run-tables` (382928d9) | **The same sabotage**, at the line that has moved. From reading alone. |
+| `other-mounts-directory-swap-overtakes-kept-writes`, `rename-publishes-a-file-without-a-dead-mounts-appends`, `rename-publishes-a-file-whose-lone-writer-has-died` | **The same**, but for their text, and a switch in the first that makes the other mount the steward. From reading alone. |
 | The simulator's `judge/debts.rs` (f13f2990) | **Only a comment** changed. |
 
 The changes to renames' turns and to prepared leases changed no test.
