@@ -136,6 +136,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Should a `chmod` ever wait for the store?](chmod-after-close.md) | Only the one with which a linker finishes a program. |
 | [How cheap can a request be?](followers.md) | About 8 µs, if it is answered on its caller's processor. |
 | [And in a cold round?](cheaper-requests.md) | Several times that, since its processor has just woken. Smaller frames helped, and eager followers did not. |
+| [What is left in that round?](one-round.md) | Steps of paths, and waits for second copies. Tables fill side by side, and barriers are raced among more mounts. |
 | [Where does a quick operation's time go?](round-trips.md) | Into waking up, so the daemon polls after each reply. **Replaced** by [followers](followers.md). |
 | [And when twenty threads ask at once?](couriers.md) | Other threads send the replies. **Replaced** by [followers](followers.md). |
 | [What if the kernel does not send a request that the daemon takes as a signal?](signals.md) | Its attributes get no life, or the record of lasting names stands in. **Replaced**: [it always sends them](withdrawing-cached-mounts.md). |
