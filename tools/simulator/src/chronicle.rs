@@ -7,7 +7,7 @@
 mod flights;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 use std::sync::Once;
 use std::time::Duration;
@@ -51,6 +51,10 @@ pub(crate) struct Chronicle {
     running: ProcessId,
     polls: u64,
     flights: Flights,
+    /// The highest epoch that any mount has joined.
+    epoch: u64,
+    /// Where in the history a mount has read a welcome from an earlier one, as it does after a pause.
+    pub(crate) late_joins: BTreeSet<usize>,
     /// The part of a glimpse that has been logged so far.
     listed: BTreeMap<WriterId, u64>,
     staged: BTreeMap<(ProcessId, Ino), Vec<Staged>>,
@@ -229,7 +233,7 @@ impl Chronicle {
         self.record(process, Fact::Returned(refusal));
     }
 
-    fn hear(&mut self, Fields { text, writer, sequence, ino }: Fields) {
+    fn hear(&mut self, Fields { text, writer, sequence, ino, epoch }: Fields) {
         let process = self.running;
         let batch = BatchId { writer: WriterId(writer), sequence };
         match text.as_str() {
@@ -256,6 +260,8 @@ impl Chronicle {
                 return self.record(process, Fact::Glimpsed(Glimpse { listed, next_writer }));
             }
             text if text.starts_with("joined the volume") => {
+                self.late_joins.extend((epoch < self.epoch).then_some(self.history.len()));
+                self.epoch = self.epoch.max(epoch);
                 self.record(process, Fact::Joined(batch.writer))
             }
             text if text.contains("so every operation will read") => {
@@ -286,6 +292,7 @@ struct Fields {
     writer: u32,
     sequence: u64,
     ino: u64,
+    epoch: u64,
 }
 
 impl Visit for Fields {
@@ -304,6 +311,9 @@ impl Visit for Fields {
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
         if field.name() == "writer" {
             self.writer = format!("{value:?}").parse().unwrap_or_default();
+        }
+        if field.name() == "epoch" {
+            self.epoch = format!("{value:?}").parse().unwrap_or_default();
         }
         let _ = match field.name() {
             "message" => write!(self.text, "{value:?}"),

@@ -40,7 +40,9 @@ pub(super) fn judge(chronicle: &Chronicle) -> Verdict {
     for (position, event) in chronicle.history.iter().enumerate() {
         excuses.note(event);
         match &event.fact {
-            Fact::Joined(writer) => _ = sealed.remove(writer),
+            Fact::Joined(writer) if !chronicle.late_joins.contains(&position) => {
+                _ = sealed.remove(writer)
+            }
             Fact::Sealing(writer) => _ = sealed.insert(writer),
             Fact::FoundLoneStall => {
                 let at_work = owners.iter().filter(|(writer, process)| {
