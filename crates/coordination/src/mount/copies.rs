@@ -142,7 +142,10 @@ impl State {
                 || copies.unanswered_bytes >= OFFER_BYTES_MAX / 4);
         let ends_group = copies.group_ends_at.is_some_and(|at| at <= self.now);
         let receipt = (is_awaited || is_behind || ends_group).then_some(copies.sent);
-        if batches.is_empty() && receipt.is_none() {
+        let is_all_sent = writer.outbox.after(copies.sent).next().is_none_or(|it| it.ticket > last);
+        let keys = (session.hosts_steward && is_all_sent).then(|| copies.scope.take_news(last));
+        let scope = keys.flatten().map(|keys| BurstScope { writer: writer.id, keys });
+        if batches.is_empty() && receipt.is_none() && scope.is_none() {
             return false;
         }
         if let Some(ticket) = receipt {
@@ -154,9 +157,6 @@ impl State {
         let is_grouped = urge == Urge::Group && receipt.is_none();
         copies.group_ends_at =
             is_grouped.then(|| copies.group_ends_at.unwrap_or(self.now + BURST_LEAD / 4));
-        let is_all_sent = writer.outbox.after(copies.sent).next().is_none_or(|it| it.ticket > last);
-        let keys = (session.hosts_steward && is_all_sent).then(|| copies.scope.take_news(last));
-        let scope = keys.flatten().map(|keys| BurstScope { writer: writer.id, keys });
         let keep = Keep { batches, receipt, scope };
         let is_written = match (session.hosts_steward, is_grouped) {
             (true, true) => link.send_grouped(&ToMount::Keep(keep)),
