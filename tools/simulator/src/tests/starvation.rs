@@ -64,6 +64,8 @@ fn a_recovery_that_holds_up_every_new_steward_is_given_its_time() {
                 _ = hinder => {}
                 _ = join_all(work) => {}
             }
+            // The judges know of what is durable only once a steward has heard of it.
+            sleep(Duration::from_secs(5)).await;
         });
         assert_sound(&outcome);
         assert!(outcome.mentions("now the steward") <= 5, "seed {seed}: {}", outcome.transcript());
