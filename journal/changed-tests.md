@@ -989,3 +989,12 @@ Each was read by somebody who had not written it. Only those that say so were al
 | `sabotage/fork-lanes.patch` | **The same fault**, under a new name. |
 | `dormant-mount-waits-8-s-for-a-stalled-steward` has a third mount | **Required**: its old scene demanded the haste that lapsed a lone writer. The bound is the same. No case bounds the wait for a lone steward that never wakes, which took 33 s in one run. |
 | The workspace check: a commit that only another run has read must survive once that run has reported (f644a6c2) | **Required if both are in runs**, since those see each other's changes at once. **It also spares an outsider's commit**, whose unlock waits for the store, so there it is kinder than the manual. A synced commit, and one that an outsider has read, are owed as before. |
+
+## The simulator, after one more message
+
+[The scope of a steward's bursts](a-silent-stewards-keys.md) adds a message, which moved fixed seeds onto other paths. A second reader read both changes, and did not see the failures.
+
+| Change | Why | Verdict |
+| --- | --- | --- |
+| `a_recovery_that_holds_up_every_new_steward_is_given_its_time` waits 5 s before it ends | A seed ended in the very millisecond of a PUT's answer. The judges count a batch as durable only once a steward has heard of it, so they called it lost. | **As strict.** Its seeds, faults and bound are the same. |
+| The judge of progress no longer takes a welcome from an earlier epoch for a sealed mount's return | A mount woke, and read a welcome from before its seal. The judge then counted two machines at work, and did not allow a newcomer its wait for the only one. | **Justified, and slightly kinder.** A mount that had truly resumed counts as sealed until it joins again, and so does any of a younger fork. That bears only on this wait. |
