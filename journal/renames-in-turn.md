@@ -24,6 +24,19 @@ The machine's load average was 150 to 450, and waking a thread often took a mill
 
 In the last two runs the load average was 460, and the median rename came 2.1 and 2.2 ms after the one before, against 1.3 to 1.6 in the others. That is the cliff above.
 
+## What it comes to
+
+Builds with link-time optimisation took turns at that load for 10 s, with `scripts/bench-hosts.sh --hosts 6 --round-trip 10`, at a load average of about 150. Each cell lists the p99 of every operation, in seconds, for every run.
+
+| | e8bb45e8 | 382928d9, with all three changes | A later build with no link-time optimisation, at another sitting |
+| --- | --- | --- | --- |
+| By default | 4.8; 5.7; 6.2; 2.8 | **0.14; 0.24; 0.14; 0.23** | 4.8; 0.76 |
+| In runs | 4.2; 5.6; 0.44; 2.6 | **0.18; 2.2; 0.63; 0.57** | 2.7; 2.4; 3.1; 1.7; 6.9 |
+
+So the target of 200 ms was met in three runs of eight. The busiest daemon took 0.9 to 1.2 cores, against 1.0 in the one run in which the old build nearly kept up.
+At the sitting of the last column, e8bb45e8 gave 6.4, 3.7 and 0.13 by default, and 3.9, 3.8 and 0.25 in runs. We take that column for the cliff above, on a slower build and a busier machine.
+But it also has the rule for renames that fail before their locks, and **we have not shown that this costs nothing**, beyond the next table, whose build has it too. The full load of 25 mounts has not been run at 10 ms with turns.
+
 ## What each part gains
 
 One build with a switch for each part took turns at the same load for 10 s, with `scripts/bench-hosts.sh --hosts 6 --round-trip 10` and no log. Prepared keys were kept in all. The load average was 110 to 380.
