@@ -70,6 +70,8 @@ They were not traced. A mount whose answer takes over 0.3 s gains nothing from a
 
 A mount of 0.2.0 cannot be asked, and its steward asks nobody. To look in the store for such mounts would leave a busy one's volume with no points, so they are left out.
 
+A tester found that `tarn move-log --accept-loss` keeps an undated index, which then counts as a moment since no lane is left (`lost-log-leaves-a-later-fsync-without-an-earlier-one`). It should go back to the last point, as a rollback does. There was no time to build that.
+
 ## How we know
 
 `tools/model/tests/points.rs` has both rules. The simulator's `moments` judge holds every point of every seed against the order of real time, and `src/tests/moments.rs` forks beside a job and cuts.
