@@ -25,7 +25,7 @@ Not run again: five mounts on links of 100 Mbit/s, a mount that is paused beside
 - **An upgrade must save every written file within its patience**, and so is refused beside tens of thousands. `sync -f` first should avoid that.
 - **Snapshots still cost a few requests each**, 16 at a time. `tarn detach` reads a fork's snapshots one after another, index and all. That is from reading.
 - **An import's memory grows with its widest directory**, by about 570 bytes for each name.
-- **Mapping a file and storing to it took 3 ms** with 6,000 and with 24,000 files. We did not trace that.
+- **Mapping a file and storing to it took 1.4 to 3.6 ms of the daemon's processor time**, and more in programs that had mapped more files. We did not trace that.
 
 ## The search for work that grows with its square
 

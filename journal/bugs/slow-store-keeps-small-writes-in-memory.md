@@ -14,6 +14,8 @@ At 400 ms, release builds of 8ceece68 and of f13bc70f both reach 250 MiB of anon
 
 On three cores the case held in three runs, with about 165 MiB at most in the samples. With `MALLOC_ARENA_MAX=1` that was 133, and rose smoothly. So a second guess is that glibc's heaps, one for each thread, keep what has been uploaded.
 
+On three cores it later held 20 times of 20, and e47d27c6 peaked at only 146 MiB there. So it cannot be shown on so few, and that proves no fix.
+
 **Still open.** No fix was tried.
 
 **Test.** `slow-store-keeps-small-writes-in-memory`.
