@@ -97,7 +97,6 @@ pub(super) fn greetings() -> Vec<Greeting> {
         first_writer: None,
         probed: Some(vec![7]),
         memoirs: None,
-        scopes: None,
         open: None,
     };
     let taken = Taken { keys: vec![Key::everything()], is_spared: true };
@@ -111,17 +110,12 @@ pub(super) fn greetings() -> Vec<Greeting> {
         })),
         Greeting::Join(Box::new(Join { open: Some(vec![Ino(5)]), ..join(None) })),
         Greeting::Join(Box::new(Join { first_writer: Some(WriterId(2)), ..join(None) })),
-        Greeting::Join(Box::new(Join { scopes: Some(vec![scope()]), ..join(None) })),
         Greeting::Summons { writer: WRITER, steward: whereabouts() },
         Greeting::Died(WRITER),
         Greeting::Status,
         Greeting::Checkpoint(vec![SEGMENT]),
         Greeting::Unstored(WRITER),
     ]
-}
-
-fn scope() -> BurstScope {
-    BurstScope { writer: WRITER, keys: vec![keys(1)] }
 }
 
 pub(super) fn to_steward() -> Vec<ToSteward> {
@@ -134,7 +128,7 @@ pub(super) fn to_steward() -> Vec<ToSteward> {
         ToSteward::Release { recall: Some(5), ranges, grants_seen: 6 },
         ToSteward::Stored(Stored { slot: 300, batches: durable() }),
         ToSteward::Offer(loose()),
-        ToSteward::Keep(Keep { batches: loose(), receipt: Some(5), scope: None }),
+        ToSteward::Keep(Keep { batches: loose(), receipt: Some(5) }),
         ToSteward::Kept(5),
         ToSteward::Died(WRITER),
         ToSteward::Announce { sequence: 5, news: news() },
@@ -225,8 +219,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Grant { request: 5, leases: leases() },
         ToMount::Recall { recall: 5, claims: claims() },
         ToMount::Carry(loose()),
-        ToMount::Keep(Keep { batches: loose(), receipt: None, scope: None }),
-        ToMount::Keep(Keep { batches: Vec::new(), receipt: None, scope: Some(scope()) }),
+        ToMount::Keep(Keep { batches: loose(), receipt: None }),
         ToMount::Kept(5),
         ToMount::NewKeeper,
         ToMount::Publish(durable()),
@@ -260,10 +253,7 @@ pub(super) fn to_mount() -> Vec<ToMount> {
         ToMount::Save(QUESTION),
         ToMount::Saved(QUESTION, true),
         ToMount::Expelled,
-        ToMount::KeepFor {
-            link: 6,
-            keep: Keep { batches: loose(), receipt: Some(7), scope: None },
-        },
+        ToMount::KeepFor { link: 6, keep: Keep { batches: loose(), receipt: Some(7) } },
         ToMount::HowFar { question: 6, pauses: true },
         ToMount::Roster(Roster { sealed: Some(vec![WriterId(4)]), ..roster() }),
         ToMount::WantsPreviews(true),

@@ -13,12 +13,12 @@ use super::call_context::{CallerId, Party};
 use super::flights::Flight;
 use super::outbox::OFFER_BYTES_MAX;
 use super::reversal::Reversal;
-use super::session::{Copies, Session};
+use super::session::Copies;
 use super::shared::Mount;
 use super::state::State;
 use crate::keeper::Keeper;
 use crate::lease::{Lease, Mode};
-use crate::message::{BurstScope, Keep, ToMount, ToSteward};
+use crate::message::{Keep, ToMount, ToSteward};
 use crate::timing::{BURST_LEAD, MOMENT};
 
 /// Why copies are being sent.
@@ -70,7 +70,7 @@ impl State {
         tracing::trace!(caller = ?CallerId::current(), is_burst, is_answered, "copying a change");
         // Nobody outside a run has heard of its changes. They count as unanswered from now, so a cut can lose no more.
         let urge = if Party::current().is_member() { Urge::Group } else { Urge::Routine };
-        if is_burst && self.is_in_scope(&leases) && is_answered && self.send_copies(urge) {
+        if is_burst && is_answered && self.send_copies(urge) {
             return None;
         }
         let writer = self.writer.as_mut()?;
@@ -93,16 +93,6 @@ impl State {
         Some(flight)
     }
 
-    /// Whether a later steward could know that a change under `leases` may have been lost. See [`super::scope`].
-    fn is_in_scope(&mut self, leases: &[Lease]) -> bool {
-        let Keeper::At { number, .. } = self.keeper() else { return false };
-        let Some(Session { hosts_steward, copies, holdings, .. }) = &mut self.session else {
-            return false;
-        };
-        copies.turn_to(number);
-        !*hosts_steward || copies.scope.admits(leases, holdings, copies.kept)
-    }
-
     /// Whether the store may well be quicker than the keeper.
     pub(super) fn is_keeper_late(&self) -> bool {
         let is_late =
@@ -121,7 +111,9 @@ impl State {
         };
         let (copies, last, mut batches) =
             (&mut session.copies, writer.outbox.last_own_ticket, Vec::new());
-        copies.turn_to(number);
+        if copies.number != number {
+            *copies = Copies { number, ..Copies::default() };
+        }
         for pending in writer.outbox.after(copies.sent).take_while(|it| it.ticket <= last) {
             // More would hold up the lease messages that queue behind it.
             if copies.unanswered_bytes >= OFFER_BYTES_MAX && urge != Urge::Offer {
@@ -142,10 +134,7 @@ impl State {
                 || copies.unanswered_bytes >= OFFER_BYTES_MAX / 4);
         let ends_group = copies.group_ends_at.is_some_and(|at| at <= self.now);
         let receipt = (is_awaited || is_behind || ends_group).then_some(copies.sent);
-        let is_all_sent = writer.outbox.after(copies.sent).next().is_none_or(|it| it.ticket > last);
-        let keys = (session.hosts_steward && is_all_sent).then(|| copies.scope.take_news(last));
-        let scope = keys.flatten().map(|keys| BurstScope { writer: writer.id, keys });
-        if batches.is_empty() && receipt.is_none() && scope.is_none() {
+        if batches.is_empty() && receipt.is_none() {
             return false;
         }
         if let Some(ticket) = receipt {
@@ -157,7 +146,7 @@ impl State {
         let is_grouped = urge == Urge::Group && receipt.is_none();
         copies.group_ends_at =
             is_grouped.then(|| copies.group_ends_at.unwrap_or(self.now + BURST_LEAD / 4));
-        let keep = Keep { batches, receipt, scope };
+        let keep = Keep { batches, receipt };
         let is_written = match (session.hosts_steward, is_grouped) {
             (true, true) => link.send_grouped(&ToMount::Keep(keep)),
             (true, false) => link.send_now(&ToMount::Keep(keep)),

@@ -83,16 +83,6 @@ impl Holdings {
         true
     }
 
-    /// `range`, and the rest of the exclusive lease that it begins in.
-    pub(super) fn around(&self, range: &KeyRange) -> KeyRange {
-        match self.held.get_key_value(&range.start) {
-            Some((held, Mode::Exclusive)) => {
-                held.start.clone()..(&held.end).max(&range.end).clone()
-            }
-            _ => range.clone(),
-        }
-    }
-
     pub(super) fn leases(&self) -> impl Iterator<Item = Lease> {
         self.held.iter().map(|(range, mode)| Lease { range: range.clone(), mode: *mode })
     }

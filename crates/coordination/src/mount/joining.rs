@@ -102,6 +102,7 @@ impl Shared {
             leases,
             offers,
             lapse: state.lasting_lapse(&self.in_use),
+            kept,
             may_store: self.setup.may_store,
             heartbeat,
             resumption,
@@ -109,10 +110,6 @@ impl Shared {
             namespace: self.setup.network.namespace(),
             memoirs: Some(state.memoirs.lock().clone()).filter(|it| !it.is_empty()),
             probed: Some(self.setup.store.probed()).filter(|it| !it.is_empty()),
-            // A scope says nothing of the copies that are left behind.
-            scopes: (kept.len() == state.kept.ids().count())
-                .then(|| Vec::from_iter(state.kept.scope.clone())),
-            kept,
             first_writer: state.first_writer,
             doubted: state.doubt.as_ref().map(|doubt| doubt.last_returned),
             read_leases_left: state

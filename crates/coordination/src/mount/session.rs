@@ -8,7 +8,6 @@ use tokio::sync::oneshot;
 
 use super::holdings::Holdings;
 use super::previews::Previews;
-use super::scope::Scope;
 use crate::lease::Claim;
 use crate::message::Sender;
 
@@ -27,18 +26,9 @@ pub(super) struct Copies {
     pub(super) unanswered_bytes: usize,
     /// When the copies that may still be in this machine's socket must leave it.
     pub(super) group_ends_at: Option<Moment>,
-    /// Only a deputy is told of this.
-    pub(super) scope: Scope,
 }
 
 impl Copies {
-    /// Starts afresh, if the keeper with this `number` is a new one.
-    pub(super) fn turn_to(&mut self, number: u64) {
-        if self.number != number {
-            *self = Self { number, ..Self::default() };
-        }
-    }
-
     pub(super) fn lag(&self, now: Moment) -> Duration {
         self.unanswered.front().map(|(_, sent, _)| now - *sent).unwrap_or_default()
     }

@@ -38,7 +38,6 @@ impl Steward {
         }
         if let Some(recovery) = &mut self.recovery {
             recovery.memoirs.extend(applicant.join.memoirs.take().unwrap_or_default());
-            recovery.scopes.extend(writer.zip(applicant.join.scopes.take()));
         }
         // A newcomer has only just seen the last steward's head, which the others may have watched for a while.
         if let Some((_, left)) = read_leases_left.filter(|it| it.0 == self.replaced_revision) {

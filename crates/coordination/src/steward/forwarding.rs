@@ -40,7 +40,7 @@ impl Steward {
             let receipt = link.owed_receipt.take().map(|(ticket, _)| ticket);
             if is_exposed {
                 let batches = peer.kept.iter().map(|(_, loose)| loose.clone()).collect();
-                self.forward(writer, batches, receipt);
+                self.forward(writer, Keep { batches, receipt });
             } else if let Some(ticket) = receipt.filter(|_| self.is_keeping) {
                 link.outgoing.answer(&ToMount::Kept(ticket));
             }
@@ -48,12 +48,7 @@ impl Steward {
     }
 
     /// If the deputy has just gone, the next review sends its successor all of this.
-    pub(super) fn forward(
-        &mut self,
-        maker: WriterId,
-        batches: Vec<LooseBatch>,
-        receipt: Option<u64>,
-    ) {
+    pub(super) fn forward(&mut self, maker: WriterId, Keep { batches, receipt }: Keep) {
         let Some(link) = &mut self.peers[maker].link else { return };
         let since = |owed: Option<(u64, Moment)>| owed.map_or(self.now, |(_, since)| since);
         link.owed_receipt = receipt.map(|it| (it, since(link.owed_receipt))).or(link.owed_receipt);
@@ -64,8 +59,7 @@ impl Steward {
         let offers = self.offers.all_for(&mut self.forwarded_offers).into_iter().cloned();
         let batches = Vec::<LooseBatch>::from_iter(offers.chain(batches));
         if !batches.is_empty() || receipt.is_some() {
-            outgoing
-                .answer(&ToMount::KeepFor { link, keep: Keep { batches, receipt, scope: None } });
+            outgoing.answer(&ToMount::KeepFor { link, keep: Keep { batches, receipt } });
         }
     }
 

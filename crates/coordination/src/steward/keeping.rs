@@ -15,13 +15,9 @@ use crate::message::{Keep, ToMount, ToSteward};
 use crate::timing;
 
 impl Steward {
-    pub(super) fn handle_keep(
-        &mut self,
-        writer: WriterId,
-        Keep { batches, mut receipt, .. }: Keep,
-    ) {
+    pub(super) fn handle_keep(&mut self, writer: WriterId, Keep { batches, mut receipt }: Keep) {
         if self.peers[writer].link.as_ref().is_some_and(|link| link.receipts.are_forwarded()) {
-            self.forward(writer, batches.clone(), receipt.take());
+            self.forward(writer, Keep { batches: batches.clone(), receipt: receipt.take() });
         }
         let peer = &mut self.peers[writer];
         peer.kept.extend(batches.into_iter().map(|loose| (self.now, loose)));

@@ -32,8 +32,6 @@ impl Steward {
             peer.is_unreached = is_deserted && end.is_none() && !self.peers.is_host(writer);
             self.peers.insert(peer);
             if let Some(end) = end {
-                // It had ceased to be anybody's deputy.
-                self.recovery.iter_mut().for_each(|it| _ = it.scopes.insert(writer, Vec::new()));
                 self.peers[writer].standing =
                     if end.sealed { Standing::Suspended } else { Standing::Ended };
                 self.peers[writer].valid_until = Moment::default();
@@ -55,8 +53,7 @@ impl Steward {
             tracing::debug!(batches = recovery.durable.len(), "every lane is accounted for");
             recovery.publish(&mut self.ledger)?;
             self.chores.note_recovered(&self.ledger);
-            let Recovery { changes_quota, offers, memoirs, scopes, first_newcomer, .. } = recovery;
-            self.heed_scopes(&scopes, first_newcomer);
+            let Recovery { changes_quota, offers, memoirs, .. } = recovery;
             // The last steward may not have heard of that.
             if !changes_quota {
                 self.read_memoirs(&memoirs);

@@ -12,7 +12,7 @@ use tarn_format::{Epoch, WriterId};
 use super::Steward;
 use super::peer::Standing;
 use super::vacated::Vacated;
-use crate::message::{BurstScope, Memoir, Taken};
+use crate::message::{Memoir, Taken};
 
 /// A memoir leaves out the writers that would take it beyond this, since it must fit in a join.
 const RANGES_MAX: usize = 8192;
@@ -42,26 +42,6 @@ impl Drop for Steward {
 }
 
 impl Steward {
-    /// Takes the word of the last steward's deputy for where that one's mount can have lost changes (`mount/scope.rs`).
-    ///
-    /// A former deputy's word is out of date, so every other writer that could have been the last must have been heard.
-    pub(super) fn heed_scopes(
-        &mut self,
-        scopes: &BTreeMap<WriterId, Vec<BurstScope>>,
-        first_newcomer: WriterId,
-    ) {
-        let earlier = self.peers.iter().filter(|peer| peer.record.writer < first_newcomer);
-        let unheard = earlier.filter(|peer| !scopes.contains_key(&peer.record.writer));
-        let [silent] = Vec::from_iter(unheard)[..] else { return };
-        let told = scopes.values().flatten().filter(|scope| scope.writer == silent.record.writer);
-        let mut told = told.peekable();
-        if let Some(vacated) = self.table.vacated.get_mut(&silent.record.seat)
-            && told.peek().is_some()
-        {
-            vacated.limit_to(told.flat_map(|scope| scope.keys.iter().cloned()));
-        }
-    }
-
     /// Carries on the records of the writers that this steward found suspended. Call it before the first grant.
     pub(super) fn read_memoirs(&mut self, memoirs: &BTreeMap<Epoch, Memoir>) {
         for peer in self.peers.iter().filter(|peer| peer.standing == Standing::Suspended) {

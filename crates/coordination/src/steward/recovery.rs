@@ -14,7 +14,6 @@ use tarn_host::Moment;
 use super::ledger::{Gap, Ledger};
 use super::vacated::changes_quota;
 use crate::election::Claim;
-use crate::message::BurstScope;
 use crate::message::Memoir;
 use crate::timing;
 
@@ -45,14 +44,12 @@ pub(super) struct Recovery {
     /// What each join brought. Some of it may turn out to be durable, and older than the rest.
     pub(super) offers: Vec<(Option<WriterId>, Vec<LooseBatch>)>,
     pub(super) memoirs: BTreeMap<Epoch, Memoir>,
-    /// What each listed writer's join has said of scopes, if it has.
-    pub(super) scopes: BTreeMap<WriterId, Vec<BurstScope>>,
 }
 
 impl Recovery {
     pub(super) fn new(now: Moment, claim: Claim, first_newcomer: WriterId) -> Self {
         let Claim { silent_since, is_first_successor, allowance, relieved, .. } = claim;
-        let (durable, published, offers, memoirs, scopes) = Default::default();
+        let (durable, published, offers, memoirs) = Default::default();
         Self {
             began: now,
             first_newcomer,
@@ -68,7 +65,6 @@ impl Recovery {
             next_rescue_at: now,
             offers,
             memoirs,
-            scopes,
         }
     }
 

@@ -132,7 +132,6 @@ impl Rig {
             first_writer: None,
             probed: None,
             memoirs: None,
-            scopes: None,
         };
         let (ours, theirs) = Link::pair();
         let (sender, receiver) = split(theirs);
@@ -465,7 +464,7 @@ fn a_silent_mount_is_not_sealed_ahead_of_a_copy_that_its_link_has_answered() {
     assert!(!rig.sealed_at.contains_key(&LATE));
     assert!(!receipts.note_queued(), "further answers could put the seal off for ever");
 
-    let copy = ToSteward::Keep(Keep { batches: Vec::new(), receipt: None, scope: None });
+    let copy = ToSteward::Keep(Keep { batches: Vec::new(), receipt: None });
     rig.handle(vec![rig.said(LATE, copy), rig.said(PROMPT, ToSteward::Suspect(LATE))]);
     rig.run(2 * GRACE);
     assert!(rig.sealed_at.contains_key(&LATE), "nobody relies on the copy that was not answered");

@@ -14,15 +14,13 @@ pub(super) struct Vacated {
     held: RangeSet<Key>,
     /// The parts of that which have been granted since.
     taken: RangeSet<Key>,
-    /// The parts in which it can have lost a change, if that is known.
-    scope: Option<RangeSet<Key>>,
     /// Whether it is worth keeping the others' grants narrow for.
     pub(super) is_spared: bool,
 }
 
 impl Vacated {
     pub(super) fn new(held: Vec<KeyRange>, is_spared: bool) -> Self {
-        Self { held: held.into_iter().collect(), taken: RangeSet::new(), scope: None, is_spared }
+        Self { held: held.into_iter().collect(), taken: RangeSet::new(), is_spared }
     }
 
     /// For a writer that may have held anything.
@@ -37,17 +35,11 @@ impl Vacated {
         vacated
     }
 
-    /// Lets grants grow outside `keys`. They are noted all the same, so only a resumption rests on this.
-    pub(super) fn limit_to(&mut self, keys: impl Iterator<Item = KeyRange>) {
-        self.scope = Some(keys.filter(|range| !range.is_empty()).collect());
-    }
-
     pub(super) fn confine(&self, claim: &mut Claim) {
         let below = claim.wanted.start.clone()..claim.needed.start.clone();
         let above = claim.needed.end.clone()..claim.wanted.end.clone();
-        let doubtful = self.scope.as_ref().unwrap_or(&self.held);
         let nearest =
-            [doubtful.overlapping(&below).next_back(), doubtful.overlapping(&above).next()];
+            [self.held.overlapping(&below).next_back(), self.held.overlapping(&above).next()];
         nearest.into_iter().flatten().filter(|_| self.is_spared).for_each(|it| claim.stop_at(it));
     }
 

@@ -234,31 +234,6 @@ fn a_lost_burst_comes_back_unless_another_mount_has_used_its_keys() {
     }
 }
 
-/// The steward's mount could hold any key, for all that its successor knows.
-#[test]
-fn a_silent_stewards_burst_keeps_grants_narrow_only_where_it_went() {
-    const FILES: usize = 200;
-    let outcome = simulate(&Plan::calm(), 0, async |world| {
-        let [victim, maker, reader] = &mounts(world, 3).await[..] else { unreachable!() };
-        let elsewhere = maker.find(Call::Make(root("elsewhere"), Kind::Directory)).await.unwrap();
-        for number in 0..FILES {
-            maker.call(Call::Make((elsewhere, number.to_string()), Kind::File)).await.unwrap();
-        }
-        // A mount gives up the keys that it has just used one at a time.
-        sleep(Duration::from_secs(5)).await;
-        make_file(victim, "old").await;
-        world.lose_rename(victim).await;
-        for number in 0..FILES {
-            reader.call(Call::Lookup((elsewhere, number.to_string()))).await.unwrap();
-        }
-        world.reconnect(victim);
-        expect_fate(world, victim, false).await;
-    });
-    assert_sound(&outcome);
-    let asked = outcome.lines_of(3, "asking for leases");
-    assert!((1..FILES / 10).contains(&asked), "it asked {asked} times");
-}
-
 /// If the visitor has left, only the head can say what it used.
 #[test]
 fn a_lone_mounts_change_comes_back_unless_a_visitor_has_used_its_keys() {
