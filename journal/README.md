@@ -213,7 +213,7 @@ The fixes since f13bc70f are about [lost writes](no-success-on-a-loss.md), [othe
 | [Can one user take all of a limit?](shares.md) | No: each has a share, which shrinks as a reserve fills. |
 | [What may a mount do when it comes back from a stall?](resuming.md) | Resume under its own id, and make its lost changes again if what they read is unchanged. **Partly replaced:** with [a second copy](second-copy.md), no change is made again. |
 | [How can the others go on without a stalled mount, and not without its changes?](second-copy.md) | A second mount has each change before it returns, and locks outlast a stall. This replaced the redo. |
-| [What does a round cost if the worker that is lost was the steward?](a-silent-stewards-keys.md) | Up to a round trip for every key, until its mount told its deputy where its bursts go. |
+| [What does a round cost if the worker that is lost was the steward?](a-silent-stewards-keys.md) | Up to a round trip for every key, for 30 s. A trial ended that, but lapsed a mount, and **was removed**. |
 | [How soon can the others go on, and what else made them wait?](going-on-in-time.md) | A read lease of 1.6 s, and one wait for all who fall silent with the steward. |
 | [What of programs that outlive their writes?](stopping-after-lost-writes.md) | Their whole mount stops. That **replaced** [refusing them by their age](programs-that-outlive-their-writes.md). |
 | [What do other mounts see of lost writes?](other-mounts-view-of-lost-writes.md) | Appends are marked, except a log's, and a long outage has a directory's rename ask the other mounts. A lone mount stores an empty draft's mark. The rest was tried, and left. |

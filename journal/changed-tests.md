@@ -992,9 +992,9 @@ Each was read by somebody who had not written it. Only those that say so were al
 
 ## The simulator, after one more message
 
-[The scope of a steward's bursts](a-silent-stewards-keys.md) adds a message, which moved fixed seeds onto other paths. A second reader read both changes, and did not see the failures.
+[The scope of a steward's bursts](a-silent-stewards-keys.md) added a message, which moved fixed seeds onto other paths. It has been removed, but these errors of the tests remain mended. Two others read both changes, and did not see the failures.
 
 | Change | Why | Verdict |
 | --- | --- | --- |
-| `a_recovery_that_holds_up_every_new_steward_is_given_its_time` waits 5 s before it ends | A seed ended in the very millisecond of a PUT's answer. The judges count a batch as durable only once a steward has heard of it, so they called it lost. | **As strict.** Its seeds, faults and bound are the same. |
+| `a_recovery_that_holds_up_every_new_steward_is_given_its_time` waits 5 s before it ends | A seed ended in the very millisecond of a PUT's answer. The judges count a batch as durable only once a steward has heard of it, so they called it lost. | **As strict for its subject.** Its seeds, faults and bound are the same. It would no longer catch a sync that returned just before its PUT. |
 | The judge of progress no longer takes a welcome from an earlier epoch for a sealed mount's return | A mount woke, and read a welcome from before its seal. The judge then counted two machines at work, and did not allow a newcomer its wait for the only one. | **Justified, and slightly kinder.** A mount that had truly resumed counts as sealed until it joins again, and so does any of a younger fork. That bears only on this wait. |

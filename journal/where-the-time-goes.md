@@ -6,6 +6,27 @@ This is the table to read before choosing what to speed up. Make it again after 
 
 [Cheaper requests](cheaper-requests.md) have since changed the round on five mounts, and that entry says what is left of it.
 
+## After the work on requests, renames and peers
+
+On one idle machine of 32 cores, five mounts in runs, in turn with e47d27c6. Each run had a new seed, and every answer was right. fcad29f1 has [a trial](a-silent-stewards-keys.md) that has since been removed.
+
+| Seconds | Rounds | Each run's median | p99 | Worst | Processor time, and the daemons' part | `git status` | Unpack | Compile | Commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e47d27c6 | 15 | 4.44, 4.81, 4.65 | | 5.11 | 25.8, 8.8 | 0.44 | 0.51 | 1.66 | 0.33 |
+| fcad29f1 | 102 | 4.30, 4.45, 4.16 | 4.75 | 4.86 | 23.2, 7.4 | 0.33 | 0.43 | 1.51 | 0.27 |
+
+The median of all 102 is 4.30 s. The limit is 2.3, and the aim was a p99 of 3.5. [One round](one-round.md) says what stands in the way.
+
+382928d9 also ran on 25 machines, but on others than those below, and noisier ones. So these show no gain, and no loss:
+
+| | 382928d9 |
+| --- | --- |
+| A round in runs, s | 4.93, 5.41, 5.51, 5.53, 5.59, with 37.8 s of processor time |
+| Packed workers with kills: median, p99 | 12.0 s, 68.6 s, with 33.5 s of processor time a round. The same work cost one host 8.7 s and another 61. |
+| Three times the even load, p99 | 3.6 s |
+
+With one of five workers killed, paused or frozen, [a round took](a-silent-stewards-keys.md#figures) up to 8.6, 9.7 and 33 s, where a calm one took 7.6. A paused worker's own part must wait for it, so that fault can cost its whole 3 s.
+
 ## On 25 machines
 
 **The question.** One machine shows hardly a tail. On separate ones, how much of the wait from the half to the last is Tarn's, and how much would those machines have with a local disk? What do the other workers wait for? Only 25 machines can say, with one more for the store. The same goes for the uneven load and for packed workers, which need a second store.

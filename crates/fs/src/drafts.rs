@@ -8,8 +8,6 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use tarn_format::Ino;
 
-use crate::open::Seen;
-
 /// Beyond this, the files that were made first are forgotten.
 const FILES_MAX: usize = 1 << 14;
 
@@ -18,10 +16,16 @@ const FILES_MAX: usize = 1 << 14;
 pub(crate) struct Drafts(Mutex<BTreeMap<Ino, u64>>);
 
 impl Drafts {
-    /// Notes a commit that has given `ino` this `version`, in place of the `old` one.
-    pub(crate) fn note_commit(&self, ino: Ino, old: Seen, version: u64, only_appends: bool) {
+    /// Notes a commit that has given `ino` this `version`, in place of the old one, which had `old_size`.
+    pub(crate) fn note_commit(
+        &self,
+        ino: Ino,
+        (old_version, old_size): (u64, u64),
+        version: u64,
+        only_appends: bool,
+    ) {
         let mut drafts = self.0.lock();
-        if drafts.remove(&ino) == Some(old.version) || old.size == 0 || !only_appends {
+        if drafts.remove(&ino) == Some(old_version) || old_size == 0 || !only_appends {
             if drafts.len() >= FILES_MAX {
                 drafts.pop_first();
             }
